@@ -224,13 +224,14 @@ var errEarlyHead = &client.RefusedError{Err: api.Errorf(api.Behind, "the head is
 
 // run does an errand, and repeats its call until that is not refused.
 func (m *morning) run(ctx context.Context, e errand, tell func(outcome)) {
-	o, meter := outcome{Sleeper: e.Sleeper, Step: e.Step}, &phone.Meter{LastMile: true}
+	refused := func(err error) { tell(outcome{Sleeper: e.Sleeper, Step: e.Step, Refusal: err.Error()}) }
+	o, meter := outcome{Sleeper: e.Sleeper, Step: e.Step}, &phone.Meter{LastMile: true, Refused: refused}
 	sleeper, err := m.template.Restore(e.State)
 	if err == nil {
 		err = phone.Persist(ctx, m.began.Add(m.Patience), func() error {
 			err := m.take(meter.On(ctx), sleeper, &o)
 			if err != nil {
-				tell(outcome{Sleeper: e.Sleeper, Step: e.Step, Refusal: err.Error()})
+				refused(err)
 			}
 			return err
 		})

@@ -16,6 +16,8 @@ type Meter struct {
 	LastMile bool
 	// Bytes is the replies' bodies, as they were sent.
 	Bytes atomic.Uint64
+	// Refused, if set, is told of each request that fails or that has a part refused for now. The client repeats most of those unseen.
+	Refused func(error)
 
 	searches [2]atomic.Uint64
 	// failed and awaited name servers: see Blamed.
@@ -80,5 +82,24 @@ func (t Metered) RoundTrip(ctx context.Context, url string, request *api.Request
 		length = len(api.AppendCompact(nil, reply.Body))
 	}
 	m.Bytes.Add(uint64(length))
+	if m.Refused != nil && ctx.Err() == nil {
+		if refusal := refusalOf(own.Op, reply, err); refusal != nil {
+			m.Refused(refusal)
+		}
+	}
 	return reply, err
+}
+
+// refusalOf returns why a request or a part of it must be repeated, or nil.
+func refusalOf(op api.Op, reply *api.Reply, err error) error {
+	if err != nil || op != api.OpBatch {
+		return err
+	}
+	parts, _ := reply.BatchRefusals() // the client judges a malformed answer
+	for _, refusal := range parts {
+		if refusal != nil && refusal.Code.Temporary() {
+			return refusal
+		}
+	}
+	return nil
 }

@@ -46,3 +46,25 @@ func TestARefusalOutweighsARequestThatWasGivenUp(t *testing.T) {
 		}
 	}
 }
+
+// refuser answers with one result of a batch, or else fails.
+type refuser struct {
+	part *api.Error
+	err  error
+}
+
+func (r refuser) RoundTrip(context.Context, string, *api.Request) (*api.Reply, error) {
+	return &api.Reply{Body: api.AppendBatchResult(nil, api.BatchResult{Err: r.part})}, r.err
+}
+
+func TestAMeterHearsOfRefusalsThatTheClientRepeats(t *testing.T) {
+	busy, absent := api.Errorf(api.Overloaded, "busy"), api.Errorf(api.NotFound, "no such version")
+	for server, want := range map[refuser]int{{}: 0, {part: absent}: 0, {part: busy}: 1, {err: busy}: 1} {
+		heard := 0
+		m := &Meter{Refused: func(error) { heard++ }}
+		_, _ = Metered{Transport: server}.RoundTrip(m.On(t.Context()), "old", &api.Request{Op: api.OpBatch})
+		if heard != want {
+			t.Errorf("%+v: it heard of %d refusals, not %d", server, heard, want)
+		}
+	}
+}
