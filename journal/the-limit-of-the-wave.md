@@ -23,6 +23,7 @@ Real phones share no processor, so this part of the figure measured only the dri
 A step that has been out for 3 s may go to a second shard once no fresh one is left, since a starved process sits on the hundreds that it has begun.
 
 That second loan could flatter the servers, as a hedge that no phone makes. So a step that a server has refused is not lent again for 45 s, no step goes twice in a row to one shard, and the report counts the steps that were done twice.
+Our first version saw only the refusals that reach the app, and the client repeats a refused request by itself for two minutes. For the same reason **every earlier report's `calls_repeated` left out nearly all refusals.** The meter now counts them.
 Both outcomes of such a step are judged. Times are now taken when the outcome reaches the sleeper's shard, which is a little later than before.
 
 | `small.toml`, 6,000 sleepers, with one of the two processes stopped for nine tenths of the time | Final head, s | Closed, s |
@@ -82,4 +83,6 @@ With the landmarks in place, a sleeper costs the old log's lookup servers 1.7 ms
 | Sockets, scheduling, compression, routing and upkeep | The rest | Likewise. |
 
 A sleeper still makes four requests that reach a server: the seal, a batch in each log, and the new log's anonymous heads. Its bytes here are 13, 16, 19 and 3 kB.
+Those are the bytes from the servers to the edge, but for the seal. The edge restores the landmarks' hashes, so the old log's batch would reach a phone as 72 to 162 kB in the six that we traced. The drill does not count that.
+
 Compression has nothing left to give: the best that Zstandard could do was 8% shorter than Snappy, in 80 times the time or more.
