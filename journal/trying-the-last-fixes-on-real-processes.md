@@ -1,7 +1,7 @@
 # Trying the last fixes on real processes
 
 [Four fixes](the-last-checks-of-the-safety-fixes.md#not-tried) had only been read or simulated, and so had that for borrowed labels. A model that wrote none of those tried them on one machine.
-No trial gave a wrong answer. One found a reseed that is refused needlessly, which is still open.
+No trial gave a wrong answer. One found a reseed that is refused needlessly, which has since been mended.
 
 A throwaway build differed in two places: its calls could be lost or delayed by rules in a file, and its wall clock could be set ahead. A probe asked each server by itself for each label, from the instant that a voter showed its tombstone.
 The *control* is that build with the fix taken out.
@@ -29,4 +29,4 @@ The simulated test of 45035dc5 has no witness, and so never met this. It needs n
 The refusal is safe, and the manual sends the operator to a recovery. By reading, that ends at the head before, and so loses the last epoch's updates, which phones may have seen saved.
 
 `askWitnesses` already lets a reserved head of that size pass, and could let a signed one. The new leader would then halt in `judge`, unless that put off its ruling on a head for the pending epoch.
-A different root would still be refused its reservation. That relaxes a halt, so it needs its own argument and review, and we have not built it.
+A different root would still be refused its reservation. That relaxes a halt, so [the fix](reseeding-behind-a-signed-head.md) took another way.

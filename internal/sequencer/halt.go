@@ -56,10 +56,12 @@ func (l *leader) foretell(ctx context.Context, head *kt.SignedRoot) (awaited boo
 
 // checkForetold halts the log unless some states give the pending epoch the head that was foretold, if any was.
 func (l *leader) checkForetold(ctx context.Context, now *view, states []epoch.State) error {
-	if signed := l.foretold.Load(); signed != nil && now.Awaits(signed.Size) {
-		if next, _ := now.NextHead(states); next.Root != signed.Root {
-			return l.halt(ctx, "a head of size %d was signed that is not the one that the cells vote for", signed.Size)
-		}
+	bound := now.Snapshot
+	if signed := l.foretold.Load(); signed != nil && now.Awaits(signed.Size) && !bound.Foretell(*signed) {
+		return l.halt(ctx, "two heads of size %d were signed", signed.Size)
+	}
+	if bound.Contradicts(states) {
+		return l.halt(ctx, "a head of size %d was signed that is not the one that the cells vote for", now.Frontier.Size+1)
 	}
 	return nil
 }

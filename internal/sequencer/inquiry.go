@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,15 +38,11 @@ func (q inquiry) resume(ctx context.Context) (*state.Snapshot, error) {
 	if i := slices.IndexFunc(running, func(s *protocol.SequencerState) bool { return s != nil }); i >= 0 {
 		return nil, fmt.Errorf("%s is running: stop every sequencer of log %q first", q.log.Sequencers[i].Name, q.log.Name)
 	}
-	tip, err := q.askReplicas(ctx)
+	snapshot, err := q.askReplicas(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if err := q.log.Config().VerifyHead(tip.Head.Signed()); err != nil {
-		return nil, fmt.Errorf("the replicas hold another log than %q: %w", q.log.Name, err)
-	}
-	snapshot := state.Resume(q.log, tip)
-	witnesses, err := q.askWitnesses(ctx, tip.Head.Signed(), snapshot.Cursor().Epochs)
+	witnesses, err := q.askWitnesses(ctx, snapshot)
 	if err == nil {
 		err = q.withdrawVotes(ctx, snapshot.Cursor().Epochs)
 	}
@@ -56,16 +53,16 @@ func (q inquiry) resume(ctx context.Context) (*state.Snapshot, error) {
 }
 
 // askReplicas gives the cells a little time to come to the same place.
-func (q inquiry) askReplicas(ctx context.Context) (*protocol.Tip, error) {
+func (q inquiry) askReplicas(ctx context.Context) (*state.Snapshot, error) {
 	replicas := q.log.Replicas()
 	if len(replicas) == 0 {
 		return nil, fmt.Errorf("log %q has no replicas", q.log.Name)
 	}
 	policy := retry.Policy{Pause: reseedPause, Patience: reseedLimit}
-	return retry.Do(ctx, q.host, policy, func(int) (*protocol.Tip, error) { return q.agreedTip(ctx, replicas) })
+	return retry.Do(ctx, q.host, policy, func(int) (*state.Snapshot, error) { return q.agreedState(ctx, replicas) })
 }
 
-func (q inquiry) agreedTip(ctx context.Context, replicas []*layout.Node) (*protocol.Tip, error) {
+func (q inquiry) agreedState(ctx context.Context, replicas []*layout.Node) (*state.Snapshot, error) {
 	tips, err := askAll(ctx, q.host, q.net, protocol.ReadTip, replicas, reseedLimit)
 	if err != nil {
 		if len(q.log.VotingCells()) == 1 {
@@ -73,22 +70,43 @@ func (q inquiry) agreedTip(ctx context.Context, replicas []*layout.Node) (*proto
 		}
 		return nil, fmt.Errorf("every replica must say where the log ends: %w", err)
 	}
-	first := withoutSignature(*tips[0])
-	i := slices.IndexFunc(tips, func(tip *protocol.Tip) bool { return !bytes.Equal(withoutSignature(*tip), first) })
-	if i < 0 {
-		return tips[0], nil
+	voter := max(slices.IndexFunc(replicas, q.votes), 0)
+	tip, differing := tips[voter], -1
+	if err := q.log.Config().VerifyHead(tip.Head.Signed()); err != nil {
+		return nil, fmt.Errorf("the replicas hold another log than %q: %w", q.log.Name, err)
 	}
-	if stillborn := q.stillborn(replicas, tips); stillborn != nil {
-		// If the replicas have gone back, the epoch may have had a head after all.
-		if _, err := q.askWitnesses(ctx, tips[0].Head.Signed(), tips[0].Head.Size()); err != nil {
-			return nil, err
-		}
-		if err := q.retract(ctx, replicas, stillborn); err != nil {
-			return nil, err
+	snapshot, agreed := state.Resume(q.log, tip), withoutSignature(*tip)
+	var ahead []int // followers that have the head which the voters await, and an epoch after it
+	for i, other := range tips {
+		switch {
+		case bytes.Equal(withoutSignature(*other), agreed):
+		case q.votes(replicas[i]) || len(tip.Pending) == 0 || other.Head.Header != tip.Pending[0] || !q.foretell(snapshot, other.Head.Signed()):
+			differing = i
+		case len(other.Pending) > 0:
+			ahead = append(ahead, i)
 		}
 	}
-	return nil, fmt.Errorf("%s ends at %s, but %s at %s: let the cells catch up with each other, and try again",
-		replicas[0].Name, describe(tips[0]), replicas[i].Name, describe(tips[i]))
+	switch {
+	case differing >= 0:
+		if stillborn := q.stillborn(replicas, tips); stillborn != nil {
+			snapshot.Pending = nil
+			err = q.retract(ctx, snapshot, replicas, stillborn)
+		}
+	case len(ahead) > 0: // no voter has that epoch
+		differing = ahead[0]
+		err = q.retract(ctx, snapshot, replicas, &tips[differing].Pending[0])
+	default:
+		return snapshot, nil
+	}
+	return nil, cmp.Or(err, fmt.Errorf("%s ends at %s, but %s at %s: let the cells catch up with each other, and try again",
+		replicas[voter].Name, describe(tip), replicas[differing].Name, describe(tips[differing])))
+}
+
+func (q inquiry) votes(replica *layout.Node) bool { return q.log.CellOf(replica.Name).Upstream == "" }
+
+// foretell binds a resumed log to a head, if the log signed that for the epoch which awaits one.
+func (q inquiry) foretell(resumed *state.Snapshot, head kt.SignedRoot) bool {
+	return q.log.Config().VerifyHead(head) == nil && resumed.Foretell(head)
 }
 
 // withoutSignature encodes a tip for comparison. One head may have two signatures, if the log has been reseeded before.
@@ -107,7 +125,7 @@ func (q inquiry) stillborn(replicas []*layout.Node, tips []*protocol.Tip) *epoch
 	held := make([]bool, q.log.PartitionBits.All().Len())
 	for i, tip := range tips {
 		for p := replicas[i].Partitions.First; p < replicas[i].Partitions.End && len(tip.Pending) > 0; p++ {
-			held[p], last = held[p] || q.log.CellOf(replicas[i].Name).Upstream == "", &tip.Pending[0]
+			held[p], last = held[p] || q.votes(replicas[i]), &tip.Pending[0]
 		}
 	}
 	if !slices.Contains(held, false) {
@@ -116,7 +134,11 @@ func (q inquiry) stillborn(replicas []*layout.Node, tips []*protocol.Tip) *epoch
 	return last
 }
 
-func (q inquiry) retract(ctx context.Context, replicas []*layout.Node, stillborn *epoch.Header) error {
+// retract has the replicas drop the epoch after those of a resumed log.
+func (q inquiry) retract(ctx context.Context, resumed *state.Snapshot, replicas []*layout.Node, stillborn *epoch.Header) error {
+	if _, err := q.askWitnesses(ctx, resumed); err != nil { // if the replicas have gone back, the epoch may have had a head after all
+		return err
+	}
 	return host.Each(q.host, len(replicas), len(replicas), func(i int) error {
 		if _, err := protocol.Retract.Call(ctx, q.net, replicas[i].Name, stillborn, reseedLimit); err != nil {
 			return fmt.Errorf("retracting epoch %d from %s: %w", stillborn.Position, replicas[i].Name, err)
@@ -147,9 +169,11 @@ func describe(tip *protocol.Tip) string {
 // errWentBack reports that the replicas lack a signed head, and so cannot continue the log either.
 var errWentBack = errors.New("the replicas have gone back, and continuing from them would fork the log")
 
-// askWitnesses returns what the witnesses hold, unless that shows that the log went past a head and a number of epochs.
+// askWitnesses returns what the witnesses hold, unless that shows that the log went past a resumed state.
+// It binds that state to any head that they hold for its pending epoch.
 // A witness may be behind. If its head is on another branch, it halts the log as soon as the replicas serve.
-func (q inquiry) askWitnesses(ctx context.Context, head kt.SignedRoot, epochs kt.Size) ([]*protocol.WitnessState, error) {
+func (q inquiry) askWitnesses(ctx context.Context, resumed *state.Snapshot) ([]*protocol.WitnessState, error) {
+	head, epochs := resumed.Head.Signed(), resumed.Cursor().Epochs
 	answers, err := askAll(ctx, q.host, q.net, protocol.WitnessStatus, q.log.Witnesses, reseedLimit)
 	if err != nil {
 		return nil, fmt.Errorf("every witness must say what it has seen: %w", err)
@@ -158,7 +182,7 @@ func (q inquiry) askWitnesses(ctx context.Context, head kt.SignedRoot, epochs kt
 		switch name := q.log.Witnesses[i].Name; {
 		case len(seen.Fork) > 0:
 			return nil, fmt.Errorf("%s holds evidence that the log has forked already", name)
-		case seen.Head.Size > head.Size, seen.Head.Size == head.Size && seen.Head.Root != head.Root:
+		case seen.Head.Size > head.Size && !q.foretell(resumed, seen.Head), seen.Head.Size == head.Size && seen.Head.Root != head.Root:
 			return nil, fmt.Errorf("%s holds another head, of size %d: %w", name, seen.Head.Size, errWentBack)
 		case seen.Voted.Size > epochs: // most cells had that epoch on disk before it was reserved
 			return nil, fmt.Errorf("%s has reserved a head of size %d, which may have been signed: %w", name, seen.Voted.Size, errWentBack)

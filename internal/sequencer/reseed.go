@@ -10,6 +10,7 @@ import (
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/sequencer/state"
 	"keyferry.example/keyferry/internal/sequencer/wal"
+	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
 )
@@ -17,7 +18,8 @@ import (
 // A head is signed only once a majority of the cells have its epoch on disk. So if every replica
 // ends at the same epoch, no later one has a head. That epoch itself may have a head which no
 // replica received. New sequencers therefore start with it awaiting its head: the cells vote on it
-// as they did before, and the same size and root are signed again.
+// as they did before, and the same size and root are signed again. If a witness or a follower
+// has that head, the seed holds its root, and the log signs no other.
 
 // termsPerRecord spaces the terms that reseeded logs start at. A term rises by at most about a
 // thousand when a node restarts, so a new log outranks any folder left from an earlier one.
@@ -25,7 +27,7 @@ const termsPerRecord = 1 << 24
 
 // Reseed gives sequencers the log that its replicas hold, when no sequencer's folder has it.
 // Every sequencer must be stopped, and the given folders empty, or as an interrupted run left them. It fills none unless every
-// replica ends at the same place, and no witness has seen further. It returns the latest head.
+// replica ends at the same epoch, and no witness has seen further. It returns the latest head.
 func Reseed(ctx context.Context, h host.Host, net rpc.Network, log *layout.Log, disks ...host.Disk) (kt.SignedRoot, error) {
 	var earlier [][]byte
 	for _, disk := range disks {
@@ -56,11 +58,14 @@ func Reseed(ctx context.Context, h host.Host, net rpc.Network, log *layout.Log, 
 // Raft takes two snapshots with one term and index to be equal. So the one that knows more gets the later index, and every
 // sequencer adopts it when it starts. They share a term, so a log with any entry outranks them all.
 // Their seats need no order, since two differ only where one of them is vacant.
-func seedRank(snapshot *state.Snapshot) uint64 {
-	if !snapshot.Panel.Reserving {
-		return 0
+func seedRank(snapshot *state.Snapshot) (rank uint64) {
+	if snapshot.Panel.Reserving {
+		rank = 1 + uint64(snapshot.Horizon()-snapshot.Cursor().Epochs)
 	}
-	return 1 + uint64(snapshot.Horizon()-snapshot.Cursor().Epochs)
+	if snapshot.Foretold != (kt.Hash{}) {
+		rank += 2 + protocol.MaxPadding
+	}
+	return rank
 }
 
 // unusedSeed returns the snapshot in a folder that holds what Reseed writes and nothing more, or else nil.

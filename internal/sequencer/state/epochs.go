@@ -126,6 +126,9 @@ func (m *Decide) apply(s *State) Outcome {
 	if s.Decided != nil && !slices.Equal(s.Decided, m.States) {
 		return refuse(api.Invalid, "the epoch has other roots already")
 	}
+	if s.Contradicts(m.States) {
+		return refuse(api.Invalid, "another head was signed for the epoch before the log was reseeded")
+	}
 	s.Decided = m.States
 	return Outcome{}
 }
@@ -155,6 +158,7 @@ func (s *State) conclude(signature []byte) Outcome {
 	head, frontier := s.NextHead(s.Decided)
 	head.Signature = signature
 	s.Head, s.Frontier, s.Pending, s.Decided, s.roots = head, frontier, nil, nil, shift(s.roots, head.Root, rememberedRoots)
+	s.Foretold = kt.Hash{}
 	if head.Size() >= s.Panel.Until {
 		s.Panel.Outgoing = nil
 	}

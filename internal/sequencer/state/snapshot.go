@@ -13,6 +13,7 @@ import (
 const (
 	reservingVersion = 2 // adds the panel
 	clearingVersion  = 3 // adds the lessees
+	foretoldVersion  = 4 // adds the root that a reseeded log is bound to
 )
 
 // Code implements wire.Message.
@@ -33,21 +34,27 @@ func (s *Snapshot) Code(c *wire.Codec) {
 	// A snapshot is written in the earliest version that can hold it, since a sequencer of release 0.6.1 may have to read it.
 	if s.Panel.Reserving || s.Clearing.Started || c.Reading() && c.Unread() > 0 {
 		version := uint8(reservingVersion)
-		if s.Clearing.Started {
+		if s.Foretold != (kt.Hash{}) { // a reseeded log starts with its lessees
+			version = foretoldVersion
+		} else if s.Clearing.Started {
 			version = clearingVersion
 		}
 		wire.Uint(c, &version)
 		c.Bool(&s.Panel.Reserving)
-		c.Require(version == reservingVersion && s.Panel.Reserving || version == clearingVersion)
+		c.Require(version == reservingVersion && s.Panel.Reserving || version == clearingVersion || version == foretoldVersion)
 		codeSeats(c, &s.Panel.Seats)
 		codeSeats(c, &s.Panel.Outgoing)
 		wire.Uint(c, &s.Panel.Until)
 		wire.Uint(c, &s.Padded)
-		if version == clearingVersion {
+		if version >= clearingVersion {
 			if c.Reading() {
 				s.Clearing.Started = true
 			}
 			s.Clearing.Code(c)
+		}
+		if version == foretoldVersion {
+			codeHash(&s.Foretold, c)
+			c.Require(s.Foretold != kt.Hash{} && s.Inherits())
 		}
 	}
 	c.Require(!c.Reading() || s.Coherent())

@@ -40,6 +40,8 @@ type Snapshot struct {
 	Panel Panel
 	// Padded is the size up to which the log is committed to epochs that repeat the last entry.
 	Padded kt.Size
+	// Foretold, unless it is zero, is the root of a head that was signed for the pending epoch before the log was reseeded.
+	Foretold kt.Hash
 
 	roots   []kt.Hash           // of the latest sizes, the last being Frontier's
 	written [][]epoch.LabelHash // by the latest ended epochs, oldest first
@@ -193,7 +195,7 @@ func (s *Snapshot) Awaits(size kt.Size) bool { return s.Inherits() && size == s.
 // Judge reports whether the log lacks or contradicts a head. It cannot rule on an old one.
 func (s *Snapshot) Judge(head kt.SignedRoot) (foreign, ruled bool) {
 	if head.Size > s.Frontier.Size {
-		return true, true
+		return !s.Awaits(head.Size) || s.Foretold == kt.Hash{} || s.Foretold != head.Root, true
 	}
 	age := uint64(s.Frontier.Size - head.Size)
 	if age >= uint64(len(s.roots)) {

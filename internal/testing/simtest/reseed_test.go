@@ -15,7 +15,6 @@ import (
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/sequencer"
 	"keyferry.example/keyferry/internal/sim"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
@@ -83,7 +82,6 @@ func TestReseedingSignsALostHeadAgain(t *testing.T) {
 
 // The other cells hold the head's epoch, so nothing but the signature is missing.
 func TestAReseedSignsAgainAHeadThatOnlyAWitnessStillHas(t *testing.T) {
-	knownbug.Expect(t, "holds another head")
 	c := start(t, 1, shape{logs: 1, sequencers: 1, witnesses: 1, cells: []int{1, 1, 1}, bits: 2})
 	c.accounts(3)
 	votes, feed := false, true
