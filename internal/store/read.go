@@ -51,7 +51,12 @@ func (s *Store) read(p epoch.Partition, size kt.Size, reader func(*content) erro
 // Paths appends to paths[i] the part of the search for key, in entries[i], that lies below the
 // root of the key's partition. The entries must ascend.
 func (s *Store) Paths(key *kt.SearchKey, entries []kt.Position, paths []kt.Path) error {
-	return s.readEntries(s.config.Bits.OfKey(key), entries, func(c *content) error { return c.tree.Paths(key, entries, paths) })
+	return s.PathsBelow(key, 0, entries, paths)
+}
+
+// PathsBelow is Paths, but the first few siblings that it appends to each path may hold anything.
+func (s *Store) PathsBelow(key *kt.SearchKey, unread int, entries []kt.Position, paths []kt.Path) error {
+	return s.readEntries(s.config.Bits.OfKey(key), entries, func(c *content) error { return c.tree.PathsBelow(key, unread, entries, paths) })
 }
 
 // PrefetchPaths has the disk start to read what Paths will need. It ignores a key that the store does not hold.

@@ -99,7 +99,8 @@ func (r *Reader) receive(ticket host.Ticket[blobs, []blobs], searches []int, bit
 		return err
 	}
 	for i, answer := range answers[index] {
-		if err := wire.Parse(answer, &bottom{paths: r.searches[searches[i]].paths, depth: int(bits)}); err != nil {
+		s := &r.searches[searches[i]]
+		if err := wire.Parse(answer, &bottom{paths: s.paths, depth: int(bits), unread: s.leastKnown()}); err != nil {
 			return err
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"math/bits"
 	"slices"
 	"sync"
 
@@ -46,12 +47,35 @@ func (s *search) Code(c *wire.Codec) {
 	c.Require(len(s.entries) > 0 && (len(s.known) == 0 || len(s.known) == len(s.entries)))
 }
 
-// omitKnown repeats the path before in each sibling that the asker has no use for, so that a bottom leaves it out.
-func (s *search) omitKnown() {
-	for i := 1; i < len(s.known); i++ {
-		siblings := s.paths[i].Siblings
-		copy(siblings[:min(int(s.known[i]), len(siblings))], s.paths[i-1].Siblings)
+// leastKnown returns how many siblings the asker has no use for in any entry.
+func (s *search) leastKnown() int {
+	if len(s.known) == 0 {
+		return 0
 	}
+	return int(slices.Min(s.known))
+}
+
+// omitKnown repeats the path before in each further sibling that the asker has no use for, so that a bottom leaves it out.
+func (s *search) omitKnown() {
+	least := s.leastKnown()
+	for i := 1; i < len(s.known); i++ {
+		if siblings := s.paths[i].Siblings; int(s.known[i]) > least {
+			copy(siblings[:min(int(s.known[i]), len(siblings))], s.paths[i-1].Siblings)
+		}
+	}
+}
+
+// Descender is Holdings that can leave out the upper siblings.
+type Descender interface {
+	// PathsBelow is Paths, but the first few siblings that it appends to each path may hold anything.
+	PathsBelow(key *kt.SearchKey, unread int, entries []kt.Position, paths []kt.Path) error
+}
+
+func (s *search) read(held Holdings) error {
+	if disk, ok := held.(Descender); ok {
+		return disk.PathsBelow(&s.key, s.leastKnown(), s.entries, s.paths)
+	}
+	return held.Paths(&s.key, s.entries, s.paths)
 }
 
 // bottom is the format of a search's paths below a depth. The path in one entry is sent as its
@@ -59,6 +83,8 @@ func (s *search) omitKnown() {
 type bottom struct {
 	paths []kt.Path
 	depth int
+	// unread is how many siblings from that depth on are of no use. They are not sent, and once read may hold anything.
+	unread int
 }
 
 func (b *bottom) Code(c *wire.Codec) {
@@ -74,22 +100,24 @@ func (b *bottom) Code(c *wire.Codec) {
 func (b *bottom) codeSiblings(c *wire.Codec, siblings *[]kt.Hash, before []kt.Hash) {
 	var changed [32]byte
 	count := uint8(len(*siblings) - b.depth)
-	wire.Uint(c, &count)
-	if c.Reading() {
-		*siblings = append((*siblings)[:b.depth], make([]kt.Hash, count)...)
-		copy((*siblings)[b.depth:], before)
+	if wire.Uint(c, &count); c.Reading() {
+		*siblings = slices.Grow((*siblings)[:b.depth], int(count))[:b.depth+int(count)]
+	}
+	own := (*siblings)[b.depth:]
+	if from := min(b.unread, len(own)); c.Reading() {
+		clear(own[from+copy(own[from:], before[min(from, len(before)):]):])
 	} else {
-		for d, sibling := range (*siblings)[b.depth:] {
-			if d >= len(before) || sibling != before[d] {
+		for d := from; d < len(own); d++ {
+			if d >= len(before) || own[d] != before[d] {
 				changed[d/8] |= 1 << (d % 8)
 			}
 		}
 	}
-	mask, own := changed[:(int(count)+7)/8], (*siblings)[b.depth:]
+	mask := changed[:(len(own)+7)/8]
 	c.Fixed(mask)
-	for d := range own {
-		if mask[d/8]>>(d%8)&1 == 1 {
-			c.Fixed(own[d][:])
+	for i, left := range mask {
+		for ; left != 0 && 8*i+bits.TrailingZeros8(left) < len(own); left &= left - 1 {
+			c.Fixed(own[8*i+bits.TrailingZeros8(left)][:])
 		}
 	}
 }
@@ -128,7 +156,7 @@ func (c *Cell) servePaths(ctx context.Context, lane Lane, searches *blobs) (*blo
 }
 
 func (c *Cell) replaceByBottoms(ctx context.Context, searches blobs, turn *admission.Turn) (err error) {
-	bits := c.Place().Log.PartitionBits
+	partitions := c.Place().Log.PartitionBits
 	w := workbenches.Get().(*workbench)
 	defer workbenches.Put(w)
 	defer clear(w.held[:]) // or an idle workbench would keep a store that has been replaced
@@ -137,7 +165,7 @@ func (c *Cell) replaceByBottoms(ctx context.Context, searches blobs, turn *admis
 		if err := wire.Parse(encoded, s); err != nil {
 			return err
 		}
-		if w.held[i], err = c.local(ctx, bits.OfKey(&s.key).Range(), s.entries[len(s.entries)-1].Size()); err != nil {
+		if w.held[i], err = c.local(ctx, partitions.OfKey(&s.key).Range(), s.entries[len(s.entries)-1].Size()); err != nil {
 			return err
 		}
 		s.prefetch(w.held[i])
@@ -146,11 +174,11 @@ func (c *Cell) replaceByBottoms(ctx context.Context, searches blobs, turn *admis
 	for i := range searches {
 		s := &w.searches[i]
 		s.paths = emptyPaths(&w.buffer, len(s.entries))
-		if err := w.held[i].Paths(&s.key, s.entries, s.paths); err != nil {
+		if err := s.read(w.held[i]); err != nil {
 			return err
 		}
 		s.omitKnown()
-		w.bottom.paths = s.paths
+		w.bottom.paths, w.bottom.unread = s.paths, s.leastKnown()
 		w.encoded = wire.Append(w.encoded[:0], &w.bottom)
 		searches[i] = bytes.Clone(w.encoded)
 		turn.Yield()

@@ -71,6 +71,32 @@ func TestSiblingsThatTheAskerKnowsAreNotSent(t *testing.T) {
 	}
 }
 
+// A server of 0.6.1 codes a bottom as if no sibling were unread.
+func TestUnreadSiblingsAreLeftOutWhicheverSideKnowsOfThem(t *testing.T) {
+	const unread = 5
+	r := rand.New(rand.NewPCG(1, 4))
+	for range 500 {
+		want := growing(r, 1+r.IntN(12))
+		for _, sides := range [][2]int{{unread, unread}, {unread, 0}, {0, unread}} {
+			got := growing(r, len(want)) // what an earlier request left
+			answer := wire.Append(nil, &bottom{paths: want, unread: sides[0]})
+			if err := wire.Parse(answer, &bottom{paths: got, unread: sides[1]}); err != nil {
+				t.Fatal(err)
+			}
+			for i := range want {
+				from := min(unread, len(want[i].Siblings))
+				if !slices.Equal(got[i].Siblings[from:], want[i].Siblings[from:]) || got[i].Leaf != want[i].Leaf {
+					t.Fatalf("with %v unread, path %d is %v, not %v", sides, i, got[i], want[i])
+				}
+			}
+			whole := wire.Append(nil, &bottom{paths: want})
+			if least := min(sides[0], len(want[len(want)-1].Siblings)) * len(kt.Hash{}); len(whole)-len(answer) < least {
+				t.Fatalf("the answer has %d bytes of %d", len(answer), len(whole))
+			}
+		}
+	}
+}
+
 func TestASearchWithNothingKnownHasTheFormatOfRelease050(t *testing.T) {
 	key := kt.SearchKey{1, 2, 3}
 	if got := wire.Append(nil, &search{key: key, entries: []kt.Position{3, 5}}); !slices.Equal(got, append(key[:], 2, 3, 5, 0)) {

@@ -111,8 +111,7 @@ func (r *Reader) finishSearches() error {
 	}
 	for _, i := range r.local {
 		r.turn.Yield()
-		s := &r.searches[i]
-		if err := r.held.Paths(&s.key, s.entries, s.paths); err != nil {
+		if err := r.searches[i].read(r.held); err != nil {
 			return err
 		}
 	}

@@ -148,14 +148,18 @@ func (r *Reader) useSearches(depth int, queries []kt.PathQuery, paths []kt.Path,
 	for i := range r.searches {
 		s := &r.searches[i]
 		r.turn.Yield()
+		var got *kt.Path // the last that was hashed
+		var node *kt.Hash
 		for at := range s.entries {
 			if len(missed) == 0 || queries[missed[0]].Key != s.key || queries[missed[0]].Entry != s.entries[at] {
 				continue // it was fetched only for the cache
 			}
-			got, path := &s.paths[at], &paths[missed[0]]
-			if !trail.Leads(&s.key, got, depth, &r.below[missed[0]]) {
-				return api.Errorf(api.Unavailable, "a keeper's path does not lead to the root of entry %d", s.entries[at])
+			if got == nil || *node != r.below[missed[0]] { // a key has one path under a node, whatever the entry
+				if got, node = &s.paths[at], &r.below[missed[0]]; !trail.Leads(&s.key, got, depth, node) {
+					return api.Errorf(api.Unavailable, "a keeper's path does not lead to the root of entry %d", s.entries[at])
+				}
 			}
+			path := &paths[missed[0]]
 			path.Siblings = append(path.Siblings[:depth], got.Siblings[depth:]...)
 			path.Leaf, path.HasLeaf, missed = got.Leaf, got.HasLeaf, missed[1:]
 		}

@@ -190,15 +190,17 @@ func (v *View) touch(queries []kt.PathQuery) (sum uint32) {
 	for i := range wanted {
 		wanted[i].siblings &= wanted[i].layer.words[wanted[i].block].has
 	}
-	var hashes [blockLevels * len(room)]*kt.Hash
-	count := 0
-	for _, at := range wanted {
-		for w, found := &at.layer.words[at.block], at.siblings; found != 0; found, count = found&(found-1), count+1 {
-			hashes[count] = &at.layer.hashes[w.index(uint32(bits.TrailingZeros32(found)))]
+	var hashes [32 * blockLevels]*kt.Hash // a larger frame would have most searches' stacks grow
+	for some := range slices.Chunk(wanted, len(hashes)/blockLevels) {
+		count := 0
+		for _, at := range some {
+			for w, found := &at.layer.words[at.block], at.siblings; found != 0; found, count = found&(found-1), count+1 {
+				hashes[count] = &at.layer.hashes[w.index(uint32(bits.TrailingZeros32(found)))]
+			}
 		}
-	}
-	for _, hash := range hashes[:count] {
-		sum += uint32(hash[0])
+		for _, hash := range hashes[:count] {
+			sum += uint32(hash[0])
+		}
 	}
 	return sum
 }

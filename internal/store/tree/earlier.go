@@ -15,10 +15,16 @@ import (
 // Paths appends to paths[i] the part of the search for a key, in entries[i], that lies below the root of the
 // key's partition. The entries must ascend, and must be kept unless the partition has history.
 func (r *Reader) Paths(key *kt.SearchKey, entries []kt.Position, paths []kt.Path) error {
+	return r.PathsBelow(key, 0, entries, paths)
+}
+
+// PathsBelow is Paths, but the first few siblings that it appends to each path may hold anything.
+func (r *Reader) PathsBelow(key *kt.SearchKey, unread int, entries []kt.Position, paths []kt.Path) error {
 	v := r.tree.view.Load()
 	if err := v.admit(entries); err != nil {
 		return err
 	}
+	known := int(r.tree.config.Bits) + unread
 	for len(entries) > 0 {
 		kept, count := v.horizon.keeps(stamp(entries[0])), 1
 		for count < len(entries) && kept == v.horizon.keeps(stamp(entries[count])) {
@@ -26,7 +32,7 @@ func (r *Reader) Paths(key *kt.SearchKey, entries []kt.Position, paths []kt.Path
 		}
 		r.start()
 		for _, entry := range entries[:count] {
-			r.entries, r.known = append(r.entries, stamp(entry)), append(r.known, 0)
+			r.entries, r.known = append(r.entries, stamp(entry)), append(r.known, known)
 		}
 		if !kept || r.keptPaths(v, key, paths[:count]) != nil { // any failure but ErrNotKept will be met again
 			if err := r.readEarlier(r.tree.config.Bits.OfKey(key), func(root *branch) { r.earlierPaths(root, key, paths[:count]) }); err != nil {
@@ -331,7 +337,7 @@ func (r *Reader) earlierPaths(root *branch, key *kt.SearchKey, paths []kt.Path) 
 	whole := r.scratchPaths(len(entries))
 	trail.SetEnds(entries, whole, 0)
 	trail.SetSiblings(entries, whole)
-	extend(paths[ended:], whole, s.pageDepth())
+	extend(paths[ended:], whole, s.pageDepth(), 0)
 }
 
 // PrefetchPaths has the disk start to read what Reader.Paths will need of a partition with history, if that is not cached.

@@ -93,7 +93,7 @@ func (r *Reader) keptPaths(v *view, key *kt.SearchKey, paths []kt.Path) error {
 	if err := r.finish(v); err != nil {
 		return err
 	}
-	extend(paths, whole, int(r.tree.config.Bits))
+	extend(paths, whole, int(r.tree.config.Bits), r.known[0])
 	return nil
 }
 
@@ -102,10 +102,13 @@ func (r *Reader) scratchPaths(count int) []kt.Path {
 	return r.paths
 }
 
-// extend ends some paths as others end from a depth on.
-func extend(paths, whole []kt.Path, depth int) {
-	for i, end := range whole {
-		paths[i] = kt.Path{Siblings: append(paths[i].Siblings, end.Siblings[depth:]...), Leaf: end.Leaf, HasLeaf: end.HasLeaf}
+// extend ends some paths as others end from a depth on. It only makes room for the siblings above a known depth.
+func extend(paths, whole []kt.Path, depth, known int) {
+	for i := range whole {
+		path, end := &paths[i], &whole[i]
+		from := min(max(known, depth), len(end.Siblings))
+		path.Siblings = append(slices.Grow(path.Siblings, len(end.Siblings)-depth)[:len(path.Siblings)+from-depth], end.Siblings[from:]...)
+		path.Leaf, path.HasLeaf = end.Leaf, end.HasLeaf
 	}
 }
 

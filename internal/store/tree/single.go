@@ -174,6 +174,11 @@ func (s *Single) Paths(key *kt.SearchKey, entries []kt.Position, paths []kt.Path
 	return s.withReader(func(r *Reader) error { return r.Paths(key, entries, paths) })
 }
 
+// PathsBelow is Reader.PathsBelow.
+func (s *Single) PathsBelow(key *kt.SearchKey, unread int, entries []kt.Position, paths []kt.Path) error {
+	return s.withReader(func(r *Reader) error { return r.PathsBelow(key, unread, entries, paths) })
+}
+
 // PrefetchPaths is Tree.PrefetchPaths.
 func (s *Single) PrefetchPaths(key *kt.SearchKey, entries []kt.Position) {
 	s.tree.PrefetchPaths(key, entries)
