@@ -63,3 +63,6 @@ func (l *Log) EntranceHolders() [][]*Node {
 	}
 	return holders
 }
+
+// CachesTrails reports whether a cell's replicas answer phones, and each lacks most of the paths that those need.
+func (l *Log) CachesTrails(c *Cell) bool { return l.AnswersPhones(c) && len(c.Replicas) > 1 }

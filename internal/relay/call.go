@@ -136,7 +136,7 @@ func (c *call) forward(ctx context.Context) (*api.Reply, error) {
 	hedge := c.isHedged()
 	for {
 		err := c.peers().Scatter(ctx, rpc.Job{
-			Patience: patiences[c.class], Split: c.choose, Call: c.send, Hedge: hedge, LeastHedge: c.LeastHedge, HedgeAbroad: hedge && c.Region != "",
+			Patience: patiences[c.class], Split: c.choose, Call: c.send, Hedge: hedge, LeastHedge: c.leastHedge(), HedgeAbroad: hedge && c.Region != "",
 		})
 		c.outcome.CompareAndSwap(nil, c.partial)
 		first := c.outcome.Load()
@@ -161,6 +161,16 @@ func (r *Relay) result(ctx context.Context, first *outcome, err error) (*api.Rep
 }
 
 func (c *call) isHedged() bool { return c.class == lookupClass || c.class == aheadClass }
+
+// missWait outlasts a lookup that fetches its trails. Another holder would only have to fetch them too.
+const missWait = 40 * time.Millisecond
+
+func (c *call) leastHedge() time.Duration {
+	if c.table.Load().trails && !c.popular {
+		return max(c.LeastHedge, missWait)
+	}
+	return c.LeastHedge
+}
 
 func (c *call) peers() *rpc.Peers {
 	if c.class == updateClass {

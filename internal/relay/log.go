@@ -104,6 +104,7 @@ type table struct {
 	regions map[string]string // by server
 	all     ring
 	holders [][]string // by partition
+	trails  bool       // see Shares.Trails
 }
 
 // ring is a list twice over, so that each rotation of the list is a slice of it.
@@ -117,7 +118,7 @@ func (r ring) from(n uint32) []string {
 }
 
 func newTable(s *Shares) *table {
-	t := &table{bits: s.PartitionBits, regions: map[string]string{}}
+	t := &table{bits: s.PartitionBits, regions: map[string]string{}, trails: s.Trails}
 	for _, server := range s.Servers {
 		t.servers, t.regions[server.URL] = append(t.servers, server.URL), server.Region
 	}
@@ -147,6 +148,9 @@ func (l *log) anyServer(held kt.Size) uint32 {
 //
 // Every edge prefers the same holder, so that only one server caches the label, and checks its owner's token. Only for a
 // popular label do edges prefer different holders. A lookup prefers another holder to one whose window is full.
+//
+// Where servers cache trails, any other lookup leaves its first holder only once that is much slower than the rest. If it went to whichever
+// was a little quicker, each holder would cache every label, and the misses would make all of them slow.
 func (l *log) tiers(hash *epoch.LabelHash, held kt.Size, popular bool, class *rpc.Class, room *tierRoom) []rpc.Tier {
 	t := l.table.Load()
 	if hash == nil {
@@ -157,16 +161,19 @@ func (l *log) tiers(hash *epoch.LabelHash, held kt.Size, popular bool, class *rp
 		shift = uint32(l.Order)
 	}
 	holders := route.AppendPreferred(room.holders[:0], t.holders[t.bits.OfLabel(*hash)], t.bits, hash, shift)
+	others := rpc.Tier{Nodes: t.all.from(binary.BigEndian.Uint32(hash[4:]) + uint32(l.Order)), Class: class}
+	if class.Timed && t.trails && !popular && len(holders) > 1 {
+		return append(room.tiers[:0], rpc.Tier{Nodes: holders[:1], Class: class, Spills: true}, rpc.Tier{Nodes: holders[1:], Class: class, Spills: true}, others)
+	}
 	if class.Timed && l.Full != nil {
 		first := max(slices.IndexFunc(holders, func(url string) bool { return !l.Full(url) }), 0)
 		holders[0], holders[first] = holders[first], holders[0]
 	}
-	others := t.all.from(binary.BigEndian.Uint32(hash[4:]) + uint32(l.Order))
-	return append(room.tiers[:0], rpc.Tier{Nodes: holders, Class: class, Spills: true}, rpc.Tier{Nodes: others, Class: class})
+	return append(room.tiers[:0], rpc.Tier{Nodes: holders, Class: class, Spills: true}, others)
 }
 
 // tierRoom is the memory for one result of tiers.
 type tierRoom struct {
-	tiers   [2]rpc.Tier
+	tiers   [3]rpc.Tier
 	holders [4]string
 }

@@ -57,6 +57,8 @@ type Shares struct {
 	PartitionBits epoch.Bits `json:"partition_bits"`
 	Servers       []Server   `json:"servers"`
 	Holders       [][]int    `json:"holders"` // by partition, indexes into Servers
+	// Trails says that the servers cache trails, so that a label costs several times as much at a holder that is seldom asked for it.
+	Trails bool `json:"trails,omitempty"`
 }
 
 // Server is one server that takes phones' requests for a log.
@@ -81,6 +83,7 @@ func Describe(c *layout.Cluster) *Cluster {
 
 func sharesOf(l *layout.Log) Shares {
 	s, servers := Shares{Name: l.Name, Configuration: l.Configuration, PartitionBits: l.PartitionBits}, layout.AcrossRegions(l.Entrances())
+	s.Trails = slices.ContainsFunc(l.Cells, l.CachesTrails)
 	for _, n := range servers {
 		s.Servers = append(s.Servers, Server{URL: n.URL(), Region: n.Region})
 	}

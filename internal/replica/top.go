@@ -42,16 +42,13 @@ const cacheShare = 2
 
 // gathersForPhones reports whether a replica answers the phones' lookups, and lacks most of the paths that they need.
 func gathersForPhones(place *cell.Place) bool {
-	return place.Log.AnswersPhones(place.Own()) && len(place.Own().Replicas) > 1
+	return place.Log.CachesTrails(place.Own())
 }
 
 // CachesTrails reports whether a node is a replica that keeps the top and the trails, if it starts in a layout.
 func CachesTrails(cluster *layout.Cluster, self *layout.Node) bool {
 	log := cluster.Log(self.Log)
-	if log == nil || log.CellOf(self.Name) == nil {
-		return false
-	}
-	return gathersForPhones(&cell.Place{Cluster: cluster, Log: log, Self: self, Cells: []*layout.Cell{log.CellOf(self.Name)}})
+	return log != nil && log.CellOf(self.Name) != nil && log.CachesTrails(log.CellOf(self.Name))
 }
 
 // followTop does nothing in a replica that started with no use for a top, since its store has that memory.
