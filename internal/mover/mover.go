@@ -36,6 +36,7 @@ type mover struct {
 	scheduler scheduler
 	guard     guard
 	weigher   weigher
+	hurried   hurried
 
 	precomputing           *host.Slots
 	precomputationsStarted chan struct{} // closed once all that were asked for are under way
@@ -54,6 +55,7 @@ func Run(ctx context.Context, env *role.Env) error {
 		moved:     counter("keyferry_mover_labels_total", "Labels that this mover copied and tombstoned."),
 		retries:   counter("keyferry_mover_retries_total", "Steps of the move that failed and were taken again."),
 	}
+	protocol.Hurry.Handle(env.Mux, m.hurried.serve)
 	_ = host.All(ctx, env.Host, m.keepMoving, m.keepGuard) // they end only with ctx, or with the log
 	return nil
 }
@@ -110,6 +112,9 @@ func (m *mover) poll(ctx context.Context, log *layout.Log) error {
 		if state != nil && l.follow(state, m.Host.Uptime(), log.Period) && !m.isSetAside(state) {
 			m.work(ctx, l, log, state)
 		}
+	}
+	if state != nil && !m.isSetAside(state) {
+		m.hurry(ctx, log.PartitionBits.All(), state)
 	}
 	return nil
 }

@@ -22,6 +22,7 @@ import (
 type update struct {
 	next   uint64
 	values []epoch.OpenedValue
+	frozen func(kt.Size) // is told of each head at which it must wait for a mover
 
 	outcome api.Outcome // where the label's version next came from
 	err     error       // why it has no such version, and will get none
@@ -43,7 +44,7 @@ func (w *writer) update(ctx context.Context, q *query.Query, out []byte) (api.Re
 		return api.Reply{}, err
 	}
 	q.Turn.End()
-	u := &update{next: q.Update.Next(), values: w.open(q)}
+	u := &update{next: q.Update.Next(), values: w.open(q), frozen: w.hurrying(q.Hash)}
 	c := &change{label: bytes.Clone(q.Label), hash: q.Hash, tokenKey: q.TokenKey, rule: u.rule}
 	v, err := w.drive(ctx, []*change{c}, q.Least)
 	if api.Is(u.err, api.Invalid) { // another replica may have confirmed that version, at a head which this one lacked
@@ -148,6 +149,9 @@ func (u *update) rule(s *standing) *write.Draft {
 		u.err = api.Errorf(api.Invalid, "the label has no such greatest version at size %d", s.head.Size())
 	case s.Tombstoned() || s.head.Final:
 		u.err = api.Errorf(api.Moved, "that label lives in the next log")
+	case s.frozen && count > 0:
+		u.frozen(s.head.Size())
+		return nil
 	case count == 1 && s.endsErased(): // that erasure wiped no version, so only this mark will show it to a mover
 		published, _ := s.Published()
 		return s.publish(u.values, epoch.Publication{Next: published.Next, Versions: epoch.ErasedSince})

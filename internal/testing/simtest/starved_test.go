@@ -1,6 +1,7 @@
 package simtest
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
@@ -253,5 +255,35 @@ func TestStealThatFollowsTheLeadLeavesBudgetForAStarvedLeader(t *testing.T) {
 	c.Sleep(3 * time.Second)
 	if feed(); c.term("old") != term+1 {
 		t.Error("the starved leader stayed")
+	}
+}
+
+// Every piece of the move is stuck, and only a scan of one rank gets through.
+func TestAnUpdateOfAFrozenLabelDoesNotWaitForItsTurnInTheMove(t *testing.T) {
+	c := start(t, 1, shape{logs: 2, sequencers: 1, movers: 2, lookups: 2, cells: []int{1, 1, 1}, bits: 2})
+	labels := c.accounts(20)
+	c.Net.Intercept = func(m sim.Message) bool {
+		var scan protocol.Scan
+		return m.Method != protocol.Frozen.Name || m.Answer || json.Unmarshal(m.Body, &scan) == nil && (scan.Ahead || scan.To == scan.From+1)
+	}
+	c.must(c.operator.Start(ctx, "old", operator.Pace{}))
+	c.eventually(time.Minute, "every label is frozen", func() bool { return c.progress().Frozen == uint64(len(labels)) })
+	c.Machine("old-mover-1").Kill()
+	var slowest time.Duration
+	c.must(host.Each(c.Operator.Host, len(labels)/2, len(labels), func(i int) error {
+		c.Sleep(c.Between(0, 2*time.Second))
+		began := c.Elapsed()
+		saved, err := c.save(c.newPhone(), labels[i])
+		if slowest = max(slowest, c.Elapsed()-began); err == nil && saved.Log.Index != 1 {
+			t.Errorf("%s was saved in the old log", labels[i])
+		}
+		return err
+	}))
+	atMost(c, "the slowest update", slowest, 4*time.Second)
+	c.Net.Intercept = nil
+	c.eventually(time.Minute, "all has moved", func() bool { return c.progress().Done })
+	for _, label := range labels {
+		_, err := c.lookUp(c.newPhone(), label)
+		c.must(err)
 	}
 }

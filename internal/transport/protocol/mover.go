@@ -28,6 +28,15 @@ var (
 	CopyErased = rpc.Method[Labels, Flags]{Name: "copy-erased", Callers: Used.Callers, Foreign: true}
 )
 
+// Hurry asks a mover to move a frozen label out of turn, since an update waits for it. Release 0.6.1 lacks it.
+var Hurry = rpc.Method[Spot, rpc.None]{Name: "hurry", Callers: replicas}
+
+// Spot is a label's place in the order of a move.
+type Spot struct {
+	Partition epoch.Partition `json:"partition"`
+	Rank      epoch.Rank      `json:"rank"`
+}
+
 // Scan selects the labels of some partitions whose ranks are at least From and below To.
 type Scan struct {
 	Range    epoch.Range
