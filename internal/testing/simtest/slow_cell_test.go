@@ -1,14 +1,17 @@
 package simtest
 
 import (
+	"context"
 	"strings"
 	"testing"
 	"time"
 
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/operator"
+	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/sim"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
 // timeMove returns how long a move takes, and how many labels it keeps frozen, if each step of the feed reaches the nodes with some prefix 1.5 s late, as with a slow disk.
@@ -55,24 +58,35 @@ func TestOneSlowFollowerCellKeepsNoLabelsFrozen(t *testing.T) {
 	}
 }
 
-// A move does not wait for one slow cell, and a head needs two cells that have applied it: see journal/leads-about-consensus.md.
+// slowFeed takes a second over each 8,000 bytes of the feed, which is half of the pace of the move below. Net.Delay
+// would not do: the simulated caller hears nothing meanwhile, and gives up every large answer.
+type slowFeed struct {
+	rpc.Network
+	host host.Host
+}
+
+func (n slowFeed) Call(ctx context.Context, node, method string, request []byte, limit time.Duration) ([]byte, error) {
+	answer, err := n.Network.Call(ctx, node, method, request, limit)
+	if err == nil && method == protocol.Pull.Name {
+		err = host.Sleep(ctx, n.host, time.Duration(len(answer))*time.Second/8000)
+	}
+	return answer, err
+}
+
+// A head needs two cells that have applied it, so a move must not leave the third far behind.
 func TestHeadsGoOnIfACellFailsWhileAnotherLagsAMove(t *testing.T) {
-	const symptom = "heads wait for the slow cell"
-	knownbug.Expect(t, symptom)
 	c := start(t, 8, shape{logs: 2, sequencers: 1, movers: 1, cells: []int{1, 1, 1}, bits: 2})
 	c.importLarge(1000)
+	c.Machine("new-c-1").Start(func(ctx context.Context, env *role.Env) error {
+		env.Net = slowFeed{env.Net, env.Host}
+		return c.program(ctx, env)
+	})
 	c.Sleep(5 * time.Second)
-	c.Net.Delay = func(m sim.Message) time.Duration {
-		if m.Method == protocol.Pull.Name && m.Answer && m.To.Name == "new-c-1" {
-			return time.Duration(len(m.Body)) * time.Second / 8000 // half of the move's pace
-		}
-		return 0
-	}
 	c.must(c.operator.Start(ctx, "old", operator.Pace{Rate: 15}))
 	c.Sleep(50 * time.Second)
 	c.Machine("new-a-1").PowerCut()
 	signed := c.oracle.last["new"]
 	if c.Sleep(15 * time.Second); c.oracle.last["new"] <= signed+1 {
-		t.Error(symptom)
+		t.Error("heads wait for the slow cell")
 	}
 }
