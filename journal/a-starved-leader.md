@@ -17,7 +17,7 @@ Heartbeats need one turn on a processor in 600 ms. A head needs a dozen turns in
 | **The kernel's count of stolen time** | Added after the third run. A host that takes 60% in short slices may delay each task by only milliseconds. |
 
 Each sequencer sleeps for 100 ms, queues behind the sockets, and notes how late it is. Lateness beyond 50 ms is a debt, of which one sleep adds at most 350 ms. At 600 ms it is starved.
-Each Raft message says whether its sender is fit to take over, so a leader chooses an heir with no further call. That matters, since each call would cost it several more turns.
+Each Raft message says whether its sender is prompt, so the lead moves only when a better machine is known.
 
 A leader is *hindered* at 30% stolen, over about 5 s, and then needs an heir under 15%. In the third run's samples, the two bad spells were at 49 to 66% with another
 sequencer mostly under 10%. Shorter spells of 20 to 50% came on most machines. So a hindered leader may spend only three changes of the budget, and then one in two minutes. That keeps the budget for a starved one.
@@ -29,7 +29,8 @@ A starved follower also held up the cell and the lookup servers that pull from i
 Nothing here changes what is voted on or signed. It changes when Raft is asked to transfer the lead, and which of several equal sources a server pulls from.
 A leader does not hand over before its log is warm, or while it holds the operator's word, since an heir would lack those. A sequencer of 0.6.1 says nothing of its condition, and is never chosen.
 
-The heir is not asked whether it reaches the cells, the witnesses or its signer. If it does not, the older rules hand the lead back after about 3 s, and the budget limits the repeats.
+At first the heir was not asked whether it reaches the cells, the witnesses and its signer, since the older rules would hand the lead back. A review showed the cost: with the prompt sequencers cut off from the cells,
+five simulated minutes had 10 elections and 51 s with no head. The leader now asks as soon as it is a quarter of the way to starved, so that the answer is there in time.
 
 ## What it gains
 

@@ -110,6 +110,16 @@ func (s *sequencer) fitFollowers(ctx context.Context) map[string]bool {
 	return fit
 }
 
+// fitHeirs names the followers that say that they are fit to lead. It names none until the log is warm, or while
+// this leader holds the operator's word, since an heir would lack those.
+func (s *sequencer) fitHeirs(ctx context.Context) []string {
+	if l, now := s.leading.Load(), s.machine.view(); l == nil || !now.warm || l.clearance.vouchedFor(now) {
+		return nil
+	}
+	fit := s.fitFollowers(ctx)
+	return slices.DeleteFunc(layout.Names(s.peers()), func(name string) bool { return !fit[name] })
+}
+
 // hearsOfFitFollower reports whether any follower tells another that it is fit.
 func (s *sequencer) hearsOfFitFollower(ctx context.Context) bool {
 	var subjects, relays []string

@@ -76,7 +76,7 @@ func (s *sequencer) run(ctx context.Context, more ...func(context.Context) error
 	if s.node, err = consensus.Open(s.env, s.machine); err != nil {
 		return err
 	}
-	s.node.OverlapsNotices, s.node.Replaceable = s.signer != nil, s.leadsPlainly
+	s.node.OverlapsNotices, s.node.FitHeirs = s.signer != nil, s.fitHeirs
 	s.observe()
 	s.handle()
 	replicate := func(ctx context.Context) error { return s.node.Run(ctx, s.lead) }
@@ -85,12 +85,6 @@ func (s *sequencer) run(ctx context.Context, more ...func(context.Context) error
 		return err
 	}
 	return nil
-}
-
-// leadsPlainly reports whether this sequencer leads a warm log, and holds no word of the operator's that an heir would lack.
-func (s *sequencer) leadsPlainly() bool {
-	l, now := s.leading.Load(), s.machine.view()
-	return l != nil && now.warm && !l.clearance.vouchedFor(now)
 }
 
 func (s *sequencer) handle() {

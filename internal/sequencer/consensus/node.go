@@ -51,8 +51,8 @@ type Node[Result any] struct {
 	// regions that saves a commit which closely follows another up to a round trip. It is off because it makes more calls, and
 	// the limits of a log with a key in a file were measured without it. A log with a signer sets it. See journal/signing-outside-the-process.md.
 	OverlapsNotices bool
-	// Replaceable, if it is set before Run, reports whether the leader would lose nothing by handing over to a quicker machine. It must not block.
-	Replaceable func() bool
+	// FitHeirs, if it is set before Run, names the followers that could do the leader's work. Only those relieve one that is short of processor time.
+	FitHeirs func(context.Context) []string
 
 	env     *role.Env
 	machine Machine[Result]

@@ -24,9 +24,9 @@ type Reign[Result any] struct {
 	cancel  context.CancelFunc
 	bundle  bundle
 
-	lag     lag
-	diskLag diskLag
-	yielded time.Duration // when it last tried to hand over to a better machine, or zero
+	lag         lag
+	diskLag     diskLag
+	inheritance inheritance
 }
 
 // waiter is a proposal or a read that Raft has yet to answer.

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
-
 	"keyferry.example/keyferry/internal/host"
 )
 
@@ -30,7 +28,8 @@ const (
 	meanTime                     = 5 * time.Second
 	// stealPause is the time between readings of what the host has taken.
 	stealPause = time.Second
-	// yieldPause is the least time between one leader's attempts, since it takes no writes during each.
+	// yieldPause is the least time between one leader's attempts, since it takes no writes during each. It is also
+	// how long the followers' word on their fitness counts.
 	yieldPause = 3 * time.Second
 )
 
@@ -63,6 +62,9 @@ func (d *delays) addStolen(stolen, elapsed time.Duration) {
 	d.stolen += (share - d.stolen) * stealPause.Seconds() / meanTime.Seconds()
 }
 
+// owes reports whether the node is starved, or on its way there.
+func (d *delays) owes() bool { return d.starved || d.debt > promptDebt }
+
 // hindrance is one or more for a leader that should look for a better machine.
 func (d *delays) hindrance() float64 {
 	return max(d.stolen/hinderedShare, d.mean.Seconds()/hinderedDelay.Seconds())
@@ -70,7 +72,7 @@ func (d *delays) hindrance() float64 {
 
 func (d *delays) condition(slowDisk bool) condition {
 	switch {
-	case d.starved || d.debt > promptDebt || slowDisk:
+	case d.owes() || slowDisk:
 		return unfit
 	case d.hindrance() < 0.5:
 		return unhindered
@@ -99,8 +101,8 @@ func (n *Node[Result]) watchDelays(ctx context.Context) error {
 		}
 		n.condition.Store(uint32(d.condition(n.diskIsSlow())))
 		n.starved.Store(d.starved)
-		if d.starved || d.hindrance() >= 1 {
-			n.drive(func() { n.yieldToBetterMachine(&d, now-due) })
+		if d.owes() || d.hindrance() >= 1 {
+			n.drive(func() { n.yieldToBetterMachine(ctx, &d, now-due) })
 		}
 	}
 }
@@ -126,22 +128,37 @@ func (n *Node[Result]) peersIn(least condition) []*peer {
 	})
 }
 
-// yieldToBetterMachine is called after each delay of a node that is starved or hindered. It keeps to the budget, since load that
+// inheritance is a leader's search for a better machine. Its times are by the monotonic clock, and zero for never.
+type inheritance struct {
+	asking           bool
+	fit              []string // the followers that could lead, as of heard
+	heard, lastTried time.Duration
+}
+
+// yieldToBetterMachine is called after each delay of a node that is short of processor time. It keeps to the budget, since load that
 // follows the lead starves every leader in turn. Only starvation may spend more than a little of that. The caller holds mu.
-func (n *Node[Result]) yieldToBetterMachine(d *delays, delay time.Duration) {
+func (n *Node[Result]) yieldToBetterMachine(ctx context.Context, d *delays, delay time.Duration) {
 	n.tenure.ticks += int(min(delay, longestDelay) / tick) // the ticks that it has missed
-	if n.reign == nil || !n.tenure.served() || !d.starved && !n.tenure.ample() {
+	heirs := n.peersIn(prompt)
+	if n.reign == nil || n.FitHeirs == nil || len(heirs) == 0 || !n.tenure.served() || !d.owes() && !n.tenure.ample() {
 		return
 	}
-	if n.Replaceable != nil && !n.Replaceable() || n.raft.BasicStatus().LeadTransferee != raft.None {
-		return
+	// It asks before it is starved, since the answer then takes several more of its turns.
+	search, now := &n.reign.inheritance, n.env.Host.Monotonic()
+	if !search.asking && (search.heard == 0 || now-search.heard > yieldPause) {
+		search.asking, search.fit = true, nil
+		n.env.Host.Go(func() {
+			fit := n.FitHeirs(ctx)
+			n.drive(func() { search.asking, search.fit, search.heard = false, fit, n.env.Host.Monotonic() })
+		})
 	}
-	heirs := n.peersIn(unhindered)
-	if len(heirs) == 0 && d.starved {
-		heirs = n.peersIn(prompt)
+	heirs = slices.DeleteFunc(heirs, func(p *peer) bool { return !slices.Contains(search.fit, p.name) })
+	if best := slices.DeleteFunc(slices.Clone(heirs), func(p *peer) bool { return p.condition < unhindered }); len(best) > 0 || !d.starved {
+		heirs = best
 	}
-	if now := n.env.Host.Monotonic(); len(heirs) > 0 && (n.reign.yielded == 0 || now-n.reign.yielded > yieldPause) {
-		n.reign.yielded = now
+	due := d.starved || d.hindrance() >= 1 && n.tenure.ample()
+	if due && len(heirs) > 0 && (search.lastTried == 0 || now-search.lastTried > yieldPause) {
+		search.lastTried = now
 		heir := n.bestFollower(heirs)
 		n.env.Logger.Warn("handing over, since this machine is short of processor time", "peer", heir.name, "stolen", d.stolen, "delay", d.mean)
 		n.raft.TransferLeader(heir.id)

@@ -9,6 +9,7 @@ import (
 
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
@@ -90,6 +91,30 @@ func TestALeaderStaysIfEverySequencerIsStarvedOrItPausesOnlyNowAndThen(t *testin
 		}
 		spells.stop()
 	})
+}
+
+func TestAStarvedLeaderStaysIfNoOtherReachesTheCellsOrTheWitnesses(t *testing.T) {
+	for _, lost := range []layout.Role{layout.Replica, layout.Witness} {
+		t.Run(string(lost), func(t *testing.T) {
+			s := servedLog
+			s.witnesses = 3
+			c := start(t, 1, s)
+			c.Sleep(4 * time.Second)
+			leader, term := c.leader("old"), c.term("old")
+			cut := func(a, b *sim.Machine) bool { return a.Role == layout.Sequencer && a != leader && b.Role == lost }
+			c.Net.Intercept = func(m sim.Message) bool { return !cut(m.From, m.To) && !cut(m.To, m.From) }
+			spells := &crowd{cluster: c}
+			spells.every(20*time.Millisecond, func() {
+				leader.Pause()
+				c.Sleep(c.Between(120*time.Millisecond, 200*time.Millisecond))
+				leader.Resume()
+			})
+			c.Sleep(time.Minute)
+			if spells.stop(); c.term("old") != term {
+				t.Errorf("there were %d elections", c.term("old")-term)
+			}
+		})
+	}
 }
 
 func TestStarvationThatFollowsTheLeadKeepsToTheBudget(t *testing.T) {
