@@ -39,7 +39,6 @@ five simulated minutes had 10 elections and 51 s with no head. The leader now as
 | Simulated: the leader runs for 2 ms after each 150 to 300 ms | It stays. | Another leads within 3 s, after one election. |
 | Simulated: all three are starved alike, or the leader pauses for 400 ms every two seconds | | No election |
 | Simulated: starvation follows the lead for three minutes | | At most 9 elections |
-QUOTA
 | `drill starved`, a follower: age of heads at p99, in each log | 1.39 and 1.23 s | 1.07 and 1.04 s |
 
 The real runs are one each, on four cores of a busy machine. The rule for stolen time has run only in the simulation, with readings that we made up.
@@ -58,6 +57,5 @@ A server whose lease has ended needs the leader for every label that has not mov
 | --- | --- | --- | --- |
 | 6 s | 5 s | 4 of 12,032 | 0 of 12,116 |
 | 6 s | 12 s | 4,225 of 22,582 | 4,587 of 22,744 |
-LEASE
 
 No refusal at 6a3b3bcd named a window or memory. This load is too small to fill either, so it does not rule them out at full size.
