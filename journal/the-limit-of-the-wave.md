@@ -40,6 +40,12 @@ An edge that lacks the landmarks gets a closing in 98 kB, and one that has them 
 - **A landmark took its memory from monitoring's pool,** which a wave fills. A refusal made the edge wait for 512 more uses, while the longer answers kept the pool full. We found this by reading, and a test shows the refusal. It now takes the memory of tops.
 - **An edge fetched one landmark at a time,** 64 answers apart, so a slow server delayed them all. It now has up to four under way, 16 answers apart. In a wave of 8,000 that took the mean from 73 kB to 60. A longer wave gains the same bytes in all, so less for each sleeper.
 
+## The next limit may be monitoring's memory
+
+A closing holds about 200 kB while it waits for peers, and monitoring has 64 MiB on a lookup server of any size. That is 335 closings. Each of 14 servers must close 1,200 a second, so it starts to refuse once they take 280 ms on average.
+With the batch intervals of 14 servers, a whole sleeper took 116 ms here. With one of three servers stopped for 0.6 s in each second, a closing stayed about 100 ms in a healthy one, and none was refused. So we left that memory alone.
+`keyferry_http_held_bytes` shows how near a server is.
+
 ## The method for the rest
 
 One cluster had 160,000 accounts, 4.7 million heads, and three lookup servers for each log. A private build made them gather their history. It ran on four cores of an Intel machine with a load of up to 45.
