@@ -39,12 +39,14 @@ five simulated minutes had 10 elections and 51 s with no head. The leader now as
 | Simulated: the leader runs for 2 ms after each 150 to 300 ms | It stays. | Another leads within 3 s, after one election. |
 | Simulated: all three are starved alike, or the leader pauses for 400 ms every two seconds | | No election |
 | Simulated: starvation follows the lead for three minutes | | At most 9 elections |
+| Real: a control group holds the old log's leader to 2.5% of a core for 16 s, in a move of 1,200 labels a second under 1,000 lookups and 100 updates | Another leads after 12.1 s. Heads are up to 6.0 s old, the run's update p99 is 7.8 s, and 12 lookups are missed. | After 2.2 s. 2.1 s, 2.3 s, and none. |
 | `drill starved`, a follower: age of heads at p99, in each log | 1.39 and 1.23 s | 1.07 and 1.04 s |
 
 The real runs are one each, on four cores of a busy machine. The rule for stolen time has run only in the simulation, with readings that we made up.
 
-**We did not reproduce the 13 s.** At a small load a leader needs so little that a quota either leaves it enough, or stops its heartbeats and gets it replaced.
-That stall also had [a flood of resent writes](updates-are-not-bulk.md), which is gone. So we built no priority for heads inside the leader. The share of bulk writes already falls when a head is late.
+The stall needs a narrow band of starvation. At 1% of a core the old leader's heartbeats stopped too, and it was replaced in 1.3 s. Under the drill's pauses it had enough for so small a load.
+
+We built no priority for heads inside the leader. The share of bulk writes already falls when a head is late, and [the flood of resent writes](updates-are-not-bulk.md) is gone. If every sequencer is starved, heads are still late.
 
 ## Why a stalled log lost lookups
 
