@@ -7,7 +7,6 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/serve/top"
 	"keyferry.example/keyferry/internal/serve/trail"
 	"keyferry.example/keyferry/kt"
 )
@@ -19,7 +18,7 @@ const (
 	// mostAhead bounds the trails that wait to be fetched.
 	mostAhead = 1 << 15
 	// trailsPerRound are fetched together, with one call to each keeper.
-	trailsPerRound = 1024
+	trailsPerRound = 2048
 	// trailsPerPause take about 100 µs to store.
 	trailsPerPause = 32
 )
@@ -112,26 +111,26 @@ func (r *Reader) fetchWanted(wants []trail.Want) error {
 	return nil
 }
 
-// planWanted sets r.searches to those for some trails, at the entries where they go on below the top.
+// planWanted sets r.searches to those for some trails, at the entries where they go on below the top and have changed.
 func (r *Reader) planWanted(now *followed, wants []trail.Want) {
 	entries := r.misses.entries[:0]
 	r.searches = r.searches[:0]
 	for i := range wants {
 		from := len(entries)
 		entries = now.kept.AppendEntries(entries, &wants[i])
-		kept := slices.DeleteFunc(entries[from:], func(entry kt.Position) bool { return !goesOn(now.view, wants[i].Start, entry) })
+		var before *kt.Hash
+		kept := slices.DeleteFunc(entries[from:], func(entry kt.Position) bool {
+			subtree := subtreeAt(now.view, wants[i].Start, entry)
+			if subtree == nil || before != nil && *before == *subtree {
+				return true
+			}
+			before = subtree
+			return false
+		})
 		if entries = entries[:from+len(kept)]; len(kept) > 0 {
 			r.searches = append(r.searches, search{key: wants[i].Key(), entries: kept})
 		}
 	}
 	r.misses.entries = entries
 	r.givePaths(now.view.Depth())
-}
-
-func goesOn(view *top.View, start uint64, entry kt.Position) bool {
-	if !view.Has(entry) {
-		return false
-	}
-	_, many := view.Subtree(start, entry)
-	return many
 }

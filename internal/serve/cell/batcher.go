@@ -98,7 +98,7 @@ const (
 	longestInterval = 8 * time.Millisecond
 	// Only misses go to other cells' stripes, and a longer wait spares the hits the cost of their calls.
 	longestStripedInterval = 16 * time.Millisecond
-	// Work that reads the past takes long anyway, so its calls wait this many of a cell's intervals for company.
+	// Work that reads the past takes long anyway, so its calls wait this many intervals for company.
 	pastIntervals = 4
 )
 
@@ -107,11 +107,11 @@ const (
 func (c *Cell) rest(lane Lane, took time.Duration) time.Duration {
 	peers := max(c.width()-1, 1)
 	interval := min(time.Duration(peers)*intervalPerPeer, longestInterval)
+	if cells := c.stripe().Count; cells > 1 {
+		interval = min(time.Duration(cells*c.width()-1)*intervalPerPeer, longestStripedInterval)
+	}
 	if lane.ReadsPast() {
 		interval *= pastIntervals
-	}
-	if cells := c.stripe().Count; cells > 1 {
-		interval = max(interval, min(time.Duration(cells*c.width()-1)*intervalPerPeer, longestStripedInterval))
 	}
 	left := c.env.Host.Uptime() - took
 	return interval - left%interval - took

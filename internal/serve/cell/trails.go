@@ -144,24 +144,24 @@ func (r *Reader) putSearches(now *followed, depth int, asked bool, pause func())
 }
 
 // useSearches finishes the paths of some queries from r.searches, if each leads to its node in a top of some depth.
+// A key has one path under a node, so a query that was not asked has the path and the node of the one before.
 func (r *Reader) useSearches(depth int, queries []kt.PathQuery, paths []kt.Path, missed []int) error {
 	for i := range r.searches {
 		s := &r.searches[i]
 		r.turn.Yield()
-		var got *kt.Path // the last that was hashed
-		var node *kt.Hash
-		for at := range s.entries {
-			if len(missed) == 0 || queries[missed[0]].Key != s.key || queries[missed[0]].Entry != s.entries[at] {
-				continue // it was fetched only for the cache
-			}
-			if got == nil || *node != r.below[missed[0]] { // a key has one path under a node, whatever the entry
-				if got, node = &s.paths[at], &r.below[missed[0]]; !trail.Leads(&s.key, got, depth, node) {
-					return api.Errorf(api.Unavailable, "a keeper's path does not lead to the root of entry %d", s.entries[at])
+		var (
+			got  *kt.Path
+			node *kt.Hash // that it has been hashed up to
+		)
+		for ; len(missed) > 0 && queries[missed[0]].Key == s.key; missed = missed[1:] {
+			if entry := queries[missed[0]].Entry; got == nil || *node != r.below[missed[0]] {
+				if got, node = &s.paths[slices.Index(s.entries, entry)], &r.below[missed[0]]; !trail.Leads(&s.key, got, depth, node) {
+					return api.Errorf(api.Unavailable, "a keeper's path does not lead to the root of entry %d", entry)
 				}
 			}
 			path := &paths[missed[0]]
 			path.Siblings = append(path.Siblings[:depth], got.Siblings[depth:]...)
-			path.Leaf, path.HasLeaf, missed = got.Leaf, got.HasLeaf, missed[1:]
+			path.Leaf, path.HasLeaf = got.Leaf, got.HasLeaf
 		}
 	}
 	return nil
@@ -169,6 +169,7 @@ func (r *Reader) useSearches(depth int, queries []kt.PathQuery, paths []kt.Path,
 
 // planMisses sets r.searches to one for each key of some queries. If the trails are to be kept, each also
 // has the entries that later searches will need: the request's last, and any from which they may come to start.
+// It leaves out each entry at which the key's subtree is as it was at the one before.
 func (r *Reader) planMisses(view *top.View, now *followed, queries []kt.PathQuery, missed []int) {
 	var last kt.Position
 	for i := range queries {
@@ -178,23 +179,43 @@ func (r *Reader) planMisses(view *top.View, now *followed, queries []kt.PathQuer
 	r.searches = r.searches[:0]
 	for len(missed) > 0 {
 		key, from := &queries[missed[0]].Key, len(entries)
+		var (
+			reached kt.Position
+			node    *kt.Hash // at that entry, if the view has it
+		)
+		add := func(entry kt.Position, subtree *kt.Hash) {
+			if node == nil || subtree == nil || *node != *subtree {
+				entries = append(entries, entry)
+			}
+			reached, node = entry, subtree
+		}
 		for ; len(missed) > 0 && queries[missed[0]].Key == *key; missed = missed[1:] {
-			entries = append(entries, queries[missed[0]].Entry)
+			add(queries[missed[0]].Entry, &r.below[missed[0]])
 		}
 		if now != nil {
 			for _, start := range now.kept.Entries[:now.kept.Starts] {
-				if entries[len(entries)-1] < start && start < last {
-					entries = append(entries, start)
+				if reached < start && start < last {
+					add(start, subtreeAt(view, top.Start(key), start))
 				}
 			}
-			if entries[len(entries)-1] < last {
-				entries = append(entries, last)
+			if reached < last {
+				add(last, subtreeAt(view, top.Start(key), last))
 			}
 		}
 		r.searches = append(r.searches, search{key: *key, entries: entries[from:]})
 	}
 	r.misses.entries = entries
 	r.givePaths(view.Depth())
+}
+
+// subtreeAt returns the value of a key's subtree at an entry, or nil unless the view has that entry and the key's path goes on below the top there.
+func subtreeAt(view *top.View, start uint64, entry kt.Position) *kt.Hash {
+	if view.Has(entry) {
+		if hash, many := view.Subtree(start, entry); many {
+			return hash
+		}
+	}
+	return nil
 }
 
 // givePaths gives each of r.searches paths of its own, for a keeper to continue from the partition's root.
