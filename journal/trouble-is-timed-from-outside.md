@@ -48,6 +48,21 @@ Each server keeps its counts of 4 to 8 s ago, and sends both with its vitals. Tw
 `status` took 0.54 s on 22 nodes, of which 0.5 s is the least time for which it probes. The probes have a fixed budget, so a large cluster makes each server's sample smaller and not the command slower.
 With 1,000 servers one run probes only a tenth of them. The servers' own stall counts still name every one that pauses.
 
+Collecting from 1,200 replicas in one process and drawing the page took 134 to 139 ms, and 156 ms before.
+
+## The room for load
+
+One lookup server with one core was given three loads. The page's count of lookups was within 1% of the drill's each time.
+
+| Lookups a second | Its core | Projected limit | The drill's p99 |
+| --- | --- | --- | --- |
+| 2,000 | 24% | 8,200 | 10 ms |
+| 4,000 | 31% | 12,900 | 15 ms |
+| 16,000 | 76% | 20,800 | 176 ms, and 0.5% missed |
+
+So the projection is too low at a light load, where following the log is much of the work, and too high near the limit. At the last load the page showed no trouble, and a p99 of 11 ms.
+The generator shared four cores with the cluster there, and we did not find out whose the wait was. In the first two runs the page showed less room than the table, since other programs kept the machine 70% busy.
+
 ## The time left
 
 The estimate divided by the last three seconds' tombstones. After a rest those are only sign-ups, so it gave two hours for 75 s of work.
@@ -64,6 +79,7 @@ A job's exit code reaches no Prometheus, and a file for the node exporter needs 
 
 ## What is left
 
-- The room for load is a projection from processor time, and has not been checked against a server at its limit. It overstates the room of nodes that are pinned to the same few cores.
+- The room for load is only a projection. It overstates the room of nodes that are pinned to the same few cores. The trouble "overloaded" is tested only on made-up counts.
+- A probe does not wait in an edge's window for lookups, so it misses the lookups that an edge holds or refuses by itself.
 - Only the page remembers a move through an outage. `status` run afterwards does not.
 - Phones without an edge repeat a lookup later than the probes do, so with one slow server they wait longer than the page says.
