@@ -124,6 +124,13 @@ func TestEachFaultHasItsCostAndItsRemedy(t *testing.T) {
 			},
 			harm: PhonesFail, want: []string{"b0 and b1 are overloaded", "40 requests a second are refused", "Add lookup servers"},
 		},
+		"edges hold back what lookup servers cannot take": {
+			spoil: func(s scene) {
+				s.work("ab", func(l *deploy.Load) { l.CPUSeconds = 9.5 })
+				s.each("b", func(n *Node) { n.Role = layout.Lookup })
+			},
+			harm: PhonesWait, want: []string{">b0 and b1 are overloaded", "at the edges"},
+		},
 		"servers wait for their disks": {
 			spoil: func(s scene) { s.work("b", func(l *deploy.Load) { l.Traffic.Waits = []uint64{800, 200, 0} }) },
 			harm:  PhonesWait, want: []string{"processor time to spare. Up to 20% of searches", "slow request"},

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"keyferry.example/keyferry/internal/layout"
 )
 
 // The parts of its time or its requests at which a server counts as slow.
@@ -32,7 +34,8 @@ func (n *Node) slowness() string {
 		return pausing
 	case !n.entrance:
 		return ""
-	case r.Shed > mostShed*(r.Lookups+r.Updates), late && r.Busy >= fullCores:
+	// Edges hold back what a full server cannot take, so it may refuse nothing and answer probes at once. A move may fill a replica's cores, and yields them.
+	case r.Shed > mostShed*(r.Lookups+r.Updates), r.Busy >= fullCores && (late || n.Role == layout.Lookup):
 		return overloaded
 	case r.Late >= mostLate:
 		return slowInside
@@ -92,6 +95,8 @@ func (r *Report) explainSlowness(t *Trouble, nodes []*Node) {
 		return
 	case w.slow():
 		t.Harm, t.Cost = PhonesWait, describeWaits(w)+onlyIf(w.Tail >= phonesPatience, " Some lookups time out.")
+	case nodes[0].slowness() == overloaded:
+		t.Harm, t.Cost = PhonesWait, "Lookups queue there and at the edges, which refuse any that wait too long. The probes do not meet those queues."
 	default:
 		t.Harm, t.Cost = PhonesWait, "A request that goes there waits. Lookups soon go to another server, but updates and monitoring may take seconds longer."
 		if w != nil {
