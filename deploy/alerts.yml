@@ -267,10 +267,10 @@ groups:
         annotations:
           summary: "At {{ $labels.instance }}, {{ $value | humanizePercentage }} of updates take over 2.5 s."
 
-      # A search that timed out is no answer, so the histogram lacks it.
+      # A search that timed out or was refused is no answer, so the histogram lacks it.
       - alert: KeyferryLookupsFail
         expr: >-
-          sum by (namespace, instance, op) (rate(keyferry_http_refusals_total{op="search", code="unavailable"}[5m]))
+          sum by (namespace, instance, op) (rate(keyferry_http_refusals_total{op="search", code=~"unavailable|overloaded"}[5m]))
           > 0.1 + 0.01 * keyferry:answers:rate5m
         for: 5m
         labels: {severity: page}

@@ -678,6 +678,7 @@ tests:
       - {series: 'keyferry_http_answer_seconds_count{instance="f", op="search"}', values: 0x30}
       - {series: 'keyferry_http_answer_seconds_bucket{instance="f", op="search", le="0.25"}', values: 0x30}
       - {series: 'keyferry_http_refusals_total{instance="f", op="search", code="unavailable"}', values: 0x5 600+600x24}
+      - {series: 'keyferry_http_refusals_total{instance="e", op="search", code="overloaded"}', values: 0x5 600+600x24}
       - {series: 'keyferry_http_answer_seconds_count{instance="g", op="search"}', values: 0+6000x30}
       - {series: 'keyferry_http_answer_seconds_bucket{instance="g", op="search", le="0.25"}', values: 0+5990x30}
       - {series: 'keyferry_http_refusals_total{instance="g", op="search", code="unavailable"}', values: 0+10x30}
@@ -694,6 +695,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="KeyferryLookupsSlow", instance="e"}', value: 1}
           - {labels: '{alertname="KeyferryUpdatesSlow", instance="e"}', value: 1}
+          - {labels: '{alertname="KeyferryLookupsFail", instance="e"}', value: 1}
           - {labels: '{alertname="KeyferryLookupsFail", instance="f"}', value: 1}
           - {labels: '{alertname="KeyferryServerStalls", instance="l"}', value: 1}
           - {labels: '{alertname="KeyferryServerSlow", server="l"}', value: 1}

@@ -80,6 +80,7 @@ A job's exit code reaches no Prometheus, and a file for the node exporter needs 
 ## What is left
 
 - The room for load is only a projection. It overstates the room of nodes that are pinned to the same few cores. The trouble "overloaded" is tested only on made-up counts.
-- A probe does not wait in an edge's window for lookups, so it misses the lookups that an edge holds or refuses by itself.
+- A probe does not wait in an edge's window for lookups, so it misses the lookups that an edge holds or refuses by itself. With 24,000 lookups a second offered on four shared cores,
+  the generator's edge refused over a quarter, while the server was 70% busy and refused none. The page showed no trouble. The alerts cover that case, and the page needs edges to report their refusals to the servers.
 - Only the page remembers a move through an outage. `status` run afterwards does not.
 - Phones without an edge repeat a lookup later than the probes do, so with one slow server they wait longer than the page says.
