@@ -59,5 +59,8 @@ A server whose lease has ended needs the leader for every label that has not mov
 | --- | --- | --- | --- |
 | 6 s | 5 s | 4 of 12,032 | 0 of 12,116 |
 | 6 s | 12 s | 4,225 of 22,582 | 4,587 of 22,744 |
+| 30 s, with today's code | 12 s | 48 of 22,470 | 0 of 22,388 |
+
+Today's code missed as many as 6a3b3bcd at 6 s, so the gain is the lease's. We take the 48 to be lookups of frozen labels that had their copies, which P3 forbids to answer. We did not check that label by label.
 
 No refusal at 6a3b3bcd named a window or memory. This load is too small to fill either, so it does not rule them out at full size.

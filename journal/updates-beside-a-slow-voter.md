@@ -14,7 +14,7 @@ There were three waits, and each has its own fix. The figures are the slowest of
 | Its frozen label, behind all the others that are frozen | The replica asks a mover to take that label out of turn. | As long as the piece is stuck | 2.02 s |
 
 On real processes, `drill starved` starves one voter of each log for 12 s. With the first two fixes, the updates' p99 in the old log's period fell from 3.05 to 1.82 s, against 1.6 to 1.9 s with no fault.
-That is one run of each. The new log's period overlapped the next fault, so it has no figure.
+With all three it was 1.97 s, and 1.82 s for the new log's voter, where 6a3b3bcd had 3.51 s. That is one run of each, on a machine whose other load varied.
 
 ## Frozen labels
 
