@@ -47,10 +47,11 @@ func (n *node) usage(data string, traffic prometheus.Gatherer, record *loadRecor
 	u.LacksTokenKeys = n.tokens != nil && n.tokens.LacksKeys()
 	u.Volume = volumeOf(data)
 	u.OverflowFree, u.HasMirrorData = diskFree(filepath.Join(data, store.OverflowFolder)), n.mirror != ""
-	if n.self.Role == layout.Lookup {
+	switch n.self.Role {
+	case layout.Lookup:
 		u.MirrorInMemory, u.UsableMemory = u.HasMirrorData && host.Dir(n.mirror).InMemory(), host.UsableMemory()
 		u.MostHeap = memoryPlan(n.folder.Resources(n.self.Name)).mostLookupHeap(memoryShares(n.folder.Layout(), n.self.Name))
-	} else if n.self.Role == layout.Replica {
+	case layout.Replica:
 		u.UsableMemory, u.MostHeap = host.UsableMemory(), memoryPlan(n.folder.Resources(n.self.Name)).heapLimit()
 	}
 	for _, log := range n.folder.Layout().Logs {
