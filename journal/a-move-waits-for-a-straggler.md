@@ -1,5 +1,7 @@
 # A move waits for a straggler
 
+This design lost, and [was taken out](#the-review-took-it-out). Its code is in eac13ea3.
+
 ## The problem
 
 A move [did not slow down for one slow voter](a-move-beside-a-slow-machine.md), so that voter stayed behind for as long as the move lasted. If another voter of its partitions then failed, no head came until it had caught up.
@@ -28,3 +30,23 @@ The slow cell of `TestOneSlowCellDoesNotSlowAMove` applies nothing either, for t
 
 A voter that can apply only half of the pace now sets the pace. So the target of 80% with one slow cell is met only while that cell manages 80%. In the simulation the move had reached 20% where it would have reached 64%, since a crawl is far slower than the voter.
 A voter's restart also slows the move until it has caught up. None of this has been measured on real machines.
+
+## The review took it out
+
+We timed the same simulated move of 1,000 labels at 15 a second, with one voter's feed held to a share of the bytes that the move needs. With no slow voter it takes 76 s.
+
+| The slow voter | With the crawl | Its share of the pace | Without it |
+| --- | --- | --- | --- |
+| New log, two thirds | 124 s | 61% | 76 s |
+| New log, one third | 219 s | 35% | 76 s |
+| Old log, two thirds | 129 s | 59% | 76 s |
+| Old log, one third | 272 s | 28% | 76 s |
+
+So the slowest of all voters set the pace, and at full size five to seven of 30 are slow at any moment. The move is when lookups cost most, so making it longer is no safe side to err on.
+`TestAVoterThatFallsBehindDoesNotSlowAMove` now demands 80% in all four cases, and fails with the crawl.
+
+Crawling only while a partition has no spare voter would add nothing. `Survey.Strain` already slows the move for a voter that a majority needs, and a log that signs no head stops it.
+By then the slow voter's backlog exists. So the known issue is back in the README. An operator who values the spare copy more can lower the move's rate.
+
+The replaced test stays, and is again expected to fail. Its seed, times, bytes a second and assertion are the original's. Its fault is milder, and rightly:
+the original could pass only by signing a head that one cell had applied. The replacement fails on today's code and passed with the crawl, so it tells a fix from none.

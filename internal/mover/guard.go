@@ -21,13 +21,12 @@ const crawlRoom = 1024
 // guard keeps the fence from freezing labels that the next log could not serve, that would fill a lookup server, or
 // that would keep lookups and updates waiting. It works through the movers' holds, so the move goes on by itself when the cause has gone.
 type guard struct {
-	move       atomic.Pointer[protocol.Move] // as the leader last gave it
-	outlook    atomic.Pointer[outlook]
-	ceiling    atomic.Pointer[ceiling]
-	obstacle   string          // the last that was logged
-	health     operator.Health // of the next log
-	stragglers operator.Stragglers
-	strained   bool // a log was, at the last look
+	move     atomic.Pointer[protocol.Move] // as the leader last gave it
+	outlook  atomic.Pointer[outlook]
+	ceiling  atomic.Pointer[ceiling]
+	obstacle string          // the last that was logged
+	health   operator.Health // of the next log
+	strained bool            // a log was, at the last look
 }
 
 // outlook is the result of one look at both logs.
@@ -86,9 +85,6 @@ func (m *mover) look(ctx context.Context, logs operator.Pair, state *protocol.Mo
 		room, obstacle = crawlRoom, strain
 	}
 	m.guard.strained = strain != ""
-	if straggler := m.guard.stragglers.Find(survey, logs.From, logs.To); straggler != "" && room > 0 {
-		room, obstacle = min(room, crawlRoom, state.Census.Labels/1000+1), straggler // a small log crawls too
-	}
 	if first && m.guard.health.HasSeenHead() { // one look can show no growth, which is not worth a warning
 		return outlook{limit: state.Marks.Swept}
 	}

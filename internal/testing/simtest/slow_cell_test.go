@@ -2,6 +2,7 @@ package simtest
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
@@ -58,35 +60,64 @@ func TestOneSlowFollowerCellKeepsNoLabelsFrozen(t *testing.T) {
 	}
 }
 
-// slowFeed takes a second over each 8,000 bytes of the feed, which is half of the pace of the move below. Net.Delay
-// would not do: the simulated caller hears nothing meanwhile, and gives up every large answer.
+// slowFeed takes its time over the bytes of the feed. Net.Delay would not do: the simulated caller hears nothing
+// meanwhile, and gives up every large answer.
 type slowFeed struct {
 	rpc.Network
-	host host.Host
+	host         host.Host
+	bytesASecond int
 }
 
 func (n slowFeed) Call(ctx context.Context, node, method string, request []byte, limit time.Duration) ([]byte, error) {
 	answer, err := n.Network.Call(ctx, node, method, request, limit)
 	if err == nil && method == protocol.Pull.Name {
-		err = host.Sleep(ctx, n.host, time.Duration(len(answer))*time.Second/8000)
+		err = host.Sleep(ctx, n.host, time.Duration(len(answer))*time.Second/time.Duration(n.bytesASecond))
 	}
 	return answer, err
 }
 
-// A head needs two cells that have applied it, so a move must not leave the third far behind.
-func TestHeadsGoOnIfACellFailsWhileAnotherLagsAMove(t *testing.T) {
+// moveBesideASlowVoter starts a move whose feed has about 6,700 bytes a second in the old log, and 19,000 in the new.
+func moveBesideASlowVoter(t *testing.T, voter string, bytesASecond int) *cluster {
 	c := start(t, 8, shape{logs: 2, sequencers: 1, movers: 1, cells: []int{1, 1, 1}, bits: 2})
 	c.importLarge(1000)
-	c.Machine("new-c-1").Start(func(ctx context.Context, env *role.Env) error {
-		env.Net = slowFeed{env.Net, env.Host}
+	c.Machine(voter).Start(func(ctx context.Context, env *role.Env) error {
+		env.Net = slowFeed{env.Net, env.Host, bytesASecond}
 		return c.program(ctx, env)
 	})
 	c.Sleep(5 * time.Second)
 	c.must(c.operator.Start(ctx, "old", operator.Pace{Rate: 15}))
+	return c
+}
+
+func TestAVoterThatFallsBehindDoesNotSlowAMove(t *testing.T) {
+	timed := func(voter string, bytesASecond int) (took time.Duration) {
+		t.Run(fmt.Sprintf("%s at %d", voter, bytesASecond), func(t *testing.T) {
+			c := moveBesideASlowVoter(t, voter, bytesASecond)
+			began := c.Elapsed()
+			c.eventually(10*time.Minute, "all have moved", func() bool { return c.progress().Done })
+			took = c.Elapsed() - began
+		})
+		return took
+	}
+	usual := timed("new-c-1", 1<<30)
+	for voter, needed := range map[string]int{"old-c-1": 6700, "new-c-1": 19000} {
+		for _, speed := range []int{needed / 3, needed * 2 / 3} {
+			if took := timed(voter, speed); took*8/10 > usual {
+				t.Errorf("with %s at %d bytes a second the move took %v, and otherwise %v", voter, speed, took, usual)
+			}
+		}
+	}
+}
+
+// A move does not wait for one slow cell, and a head needs two cells that have applied it: see journal/a-move-waits-for-a-straggler.md.
+func TestHeadsGoOnIfACellFailsWhileAnotherLagsAMove(t *testing.T) {
+	const symptom = "heads wait for the slow cell"
+	knownbug.Expect(t, symptom)
+	c := moveBesideASlowVoter(t, "new-c-1", 8000)
 	c.Sleep(50 * time.Second)
 	c.Machine("new-a-1").PowerCut()
 	signed := c.oracle.last["new"]
 	if c.Sleep(15 * time.Second); c.oracle.last["new"] <= signed+1 {
-		t.Error("heads wait for the slow cell")
+		t.Error(symptom)
 	}
 }
