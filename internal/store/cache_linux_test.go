@@ -23,11 +23,6 @@ func uncached(t testing.TB, w *workload, versions int) *content {
 func evicted(t testing.TB, w *workload, versions int) host.Dir {
 	disk := host.Dir(t.TempDir())
 	must(t, second(WritePartition(disk, benchBits, 0, sourceOf(benchSize, w.past(versions)))))
-	evict(t, disk)
-	return disk
-}
-
-func evict(t testing.TB, disk host.Dir) {
 	names, err := disk.List()
 	must(t, err)
 	for _, name := range names {
@@ -36,6 +31,7 @@ func evict(t testing.TB, disk host.Dir) {
 		file.Evict(0, 1<<32)
 		must(t, file.Close())
 	}
+	return disk
 }
 
 // BenchmarkColdApply applies epochs of a move to a partition whose files are not cached.
@@ -168,20 +164,4 @@ func TestAReplicaThatAnswersPhonesReadsItsHistoryInAtTheSeal(t *testing.T) {
 			t.Errorf("with %d stripes, %d pages of history are cached", stripes, cached)
 		}
 	}
-}
-
-// BenchmarkColdEpochs times the first epochs of a move on a replica whose files are not cached. Give it many -partitions.
-func BenchmarkColdEpochs(b *testing.B) {
-	disk := host.Dir(b.TempDir())
-	r := newSustainedLoad(b, disk, 1<<20)
-	evict(b, disk)
-	s, err := Open(host.OS{}, disk, r.config)
-	must(b, err)
-	defer s.Close()
-	var times []time.Duration
-	for range 10 {
-		times = append(times, r.step(b, s))
-	}
-	b.ReportMetric(0, "ns/op")
-	b.ReportMetric(milliseconds(times, 0.5), "epoch-p50-ms")
 }
