@@ -55,6 +55,8 @@ Batches go on one at a time for two periods after a refusal, since releasing all
 replica some pace, but only just after the leader was full. The first burst, before any refusal or after that calm, is not bounded. Large batches of published rows or erasures are resent as before.
 The wait adds no risk: a write names the size at which it was checked, and the leader refuses it if that is too old.
 
+At full size, one batch at a time was far too slow, and [the queue was replaced](a-move-that-stays-fast.md).
+
 ## Open: three elections in the new log
 
 In the same run the new log changed leader three times in 8 s, with no hand-over, and missed 331 updates. This is from the logs and by reading. It was not reproduced.
