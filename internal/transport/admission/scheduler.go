@@ -256,13 +256,10 @@ func (s *Scheduler) dispatch(now time.Duration, worker bool) (own *waiter) {
 // it the requests would wait unseen in the kernel. It also lets the tasks run that need no core, such as readers.
 var poll = new(waiter)
 
-// pollGap is what all the cores together compute in a slice. One poll finds every connection's requests, so more cores need no more polls.
-func (s *Scheduler) pollGap() time.Duration { return slice * time.Duration(s.cores) }
-
 // next gives a free core to the work that is due, and returns that, or nil. No class may have over some turns,
 // but one that has them all still refuses its expired jobs.
 func (s *Scheduler) next(now time.Duration, mostTurns int) *waiter {
-	if gap := s.pollGap(); s.unpolled >= gap && s.free <= 1 || s.unpolled >= 4*gap {
+	if s.unpolled >= slice && s.free <= 1 || s.unpolled >= 4*slice {
 		s.unpolled, s.free = 0, s.free-1
 		return poll
 	}

@@ -182,7 +182,7 @@ func (s *Scheduler) Pay(class Class, account *Account, used time.Duration) {
 	s.mu.Unlock()
 	if s.acquire(context.Background(), w, now, classes[class].patience) == nil {
 		s.mu.Lock()
-		s.unpolled += s.pollGap() // so that the core is not used again until a processor is free of the next step
+		s.unpolled += slice // so that the core is not used again until a processor is free of the next step
 		s.mu.Unlock()
 		s.release(w, false)
 	}
