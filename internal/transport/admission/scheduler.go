@@ -290,7 +290,7 @@ func (s *Scheduler) next(now time.Duration, mostTurns int) *waiter {
 
 // work runs jobs to completion on one core, until none is due or one of them gives the core up.
 func (s *Scheduler) work(w *waiter) {
-	for growStack(); w != nil; {
+	for host.GrowStack(); w != nil; {
 		if w == poll {
 			s.host.Yield()
 			now := s.host.Monotonic()
@@ -306,18 +306,6 @@ func (s *Scheduler) work(w *waiter) {
 		w = s.release(w, true)
 	}
 }
-
-// growStack gives a new worker the stack that a search needs. The runtime would otherwise grow it deep
-// inside the proof, where it has thirty frames to move.
-//
-//go:noinline
-func growStack() {
-	var room [RequestCost * 5 / 8]byte // which is rounded up to a power of two
-	keep(&room[0])
-}
-
-//go:noinline
-func keep(*byte) {}
 
 // watch takes the cores from work that has stalled, for as long as other work waits. It polls before it uses them,
 // which takes until a processor is idle. A stalled turn still counts against its class, so a slow disk gathers few of them.
