@@ -216,9 +216,15 @@ func (x *request) answerHere(ctx context.Context, own []int) {
 
 // borrowHead has another server name a head of some size, for a headless server's batch. Each holder
 // then checks for itself that its answers at that head are current.
+//
+// It names the size only if it must. A replica takes a size for a head that the asker holds, and may then give the head before its latest.
 func (x *request) borrowHead(ctx context.Context, least kt.Size) (sealed bool, err error) {
-	asked := api.Request{Op: api.OpHead, Body: kt.HeadRequest{}.Encode(), MinSize: least}
-	reply, err := x.answer(ctx, &protocol.Question{Request: asked, At: x.question.At}, nil, nil)
+	question := protocol.Question{Request: api.Request{Op: api.OpHead, Body: kt.HeadRequest{}.Encode()}, At: x.question.At}
+	reply, err := x.answer(ctx, &question, nil, nil)
+	if err == nil && kt.UnverifiedSize(reply.Body) < least {
+		question.Request.MinSize = least
+		reply, err = x.answer(ctx, &question, nil, nil)
+	}
 	if err == nil && x.question.At.Size == 0 {
 		x.question.At, x.question.Current = kt.UnverifiedHead(reply.Body), true
 	}

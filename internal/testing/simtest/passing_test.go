@@ -322,3 +322,21 @@ func TestAReportIsAnsweredAtNoHeadBelowItsLeastSize(t *testing.T) {
 		t.Errorf("it gave %v", err)
 	}
 }
+
+// A replica answers a phone that holds a head at the one before its latest, while that is new. A batch is never answered so.
+func TestABatchIsAsFreshAtAServerThatHasNoHead(t *testing.T) {
+	c := start(t, 1, shape{logs: 1, sequencers: 1, lookups: 2, cells: []int{2}, bits: 2})
+	c.fillLookups(layout.Names(c.Layout.Logs[0].Lookups)...)
+	c.Sleep(time.Second)
+	owner := c.newPhone("old-lookup-1")
+	for _, phone := range []*client.Client{owner, c.newPhone("old-lookup-1")} {
+		_, err := phone.Own(ctx, []byte("alice"))
+		c.must(err)
+		_, err = c.save(phone, "alice")
+		c.must(err)
+	}
+	report, err := owner.Monitor(ctx)
+	if c.must(err); len(report.Changes) != 1 {
+		c.fail("right after another device's update, the owner was told of %d changes", len(report.Changes))
+	}
+}
