@@ -100,7 +100,7 @@ The first row is flattering to the others. Its unleased band does not scale down
 We did not measure capacity at saturation. Processor time at a fixed load stands in for it, and at 120 s it is within the noise. A round costs the same however many lookups share it, so its share
 should fall at higher loads. We kept 120 s: a shorter horizon needs a shorter lease, still puts the p99 across regions at a round trip, and leaves a dead server less time to return.
 
-**Scale,** by design and not measured. A server starts a round at most every 2 ms, and less often if needed to keep each voter under 5,000 calls a second. With 1,000 servers and ten replicas in a cell that is every 20 ms.
+**Scale,** by design and not measured. A server starts a round at most every 2 ms ([now 4](packets-cost-as-much-as-searches.md)), and less often if needed to keep each voter under 5,000 calls a second. With 1,000 servers and ten replicas in a cell that is every 20 ms.
 The leader gets one renewal a second from each server in a move, as before, and commits one small entry for each start of a server.
 
 **Availability.** With every sequencer of both logs and one voter dark, all unfrozen labels were still answered after 100 s. They used to be refused after six seconds.

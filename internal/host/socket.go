@@ -12,7 +12,7 @@ import (
 // Prompt returns a TCP connection whose system calls the runtime is not told of. Any other connection is returned as it is.
 //
 // A socket's calls never wait, but a write often outlasts the 20 µs after which the runtime gives its processor to another
-// thread. That wakes a thread, and keeps the runtime's monitor looking 50,000 times a second. See journal/a-cheaper-search.md.
+// thread. That wakes a thread, and keeps the runtime's monitor looking 50,000 times a second. See journal/packets-cost-as-much-as-searches.md.
 func Prompt(conn net.Conn) net.Conn {
 	tcp, ok := conn.(*net.TCPConn)
 	if !ok {
