@@ -28,7 +28,7 @@ A setting marks the cells. We first thought of taking every follower for one, bu
 | Movers gave followers their work, and ignored their lag | Movers leave lookup cells alone, and slow down for them | Not timed. |
 
 We guessed that hashing the top would be most of a step. For 33,000 leaves at 21 levels it takes 65 ms, over half of that in SHA-256, so we left it on one core.
-Asking the keepers is longer. In the run below, a step took 156 ms to ask, 95 to hash and 57 to patch, at a quarter of the pace on busy machines. A keeper now uses four tasks, and has 500 ms, since at 250 another cell would repeat its work.
+Asking the keepers is longer. On separate machines a step took 156 ms to ask, 95 to hash and 57 to patch, at a quarter of the pace on busy machines. A keeper now uses four tasks, and has 500 ms, since at 250 another cell would repeat its work.
 
 An answer at an earlier head needs no new argument. `lease.Decide` is given the size that is proved, as it was for the head before the latest, and a request could always hold a view for any time.
 
@@ -50,29 +50,7 @@ These ran alternately on an idle AMD EPYC of 32 cores, with and without `--looku
 
 The host withheld processors from the first two runs with mirrors, so only the third counts. The generator lagged in every move, by up to 455 ms at the p99 with cells. The cells' figures include the updates, about 0.2 cores that voters otherwise take.
 
-One run of each then had separate machines, at a quarter of the full size. The mirrors had 7 machines of 4 cores, and the cells 9, as three cells of three for each log.
-
-| | Mirrors | Lookup cells |
-| --- | ---: | ---: |
-| Busy cores after 100 s of 50,000 lookups a second, kernel and tunnel included | 11.1 | 19.1 |
-| Lookups' p99 then, ms | 32 | 34 |
-| Busy cores at 2% moved | 15.8 | 22.2 |
-| From 5% to 20% moved | Not compared | 24 to 27 cores, and 1 to 7% of lookups were missed |
-
-**So at 50 million versions lookup cells cost 1.4 to 1.7 times as much, and 36 cores did not carry the move.** The specs now give them a third more, which has not run.
-
-The profile of an old replica at 1.7 cores is flat. A third of its proofs still fetched a trail after five minutes, with its cache 58% full, so more memory would not have helped: most of those labels had not been asked for before.
-
-| Part | Share |
-| --- | ---: |
-| Reading paths from its own files, for its own misses and its peers' | 15% |
-| The top, for searches | 7% |
-| Storing and reading trails | 6% |
-| Following the top, and encoding its feed | 6% |
-| Applying its share of the epochs | 5% |
-
-The floor is a mirror's search, since a hit does the same work. What stands in the way is the miss, which costs a wait, a second turn and a keeper's read of cold memory.
-Lookups were refused while the machines were a fifth idle. Each has a process for each log, whose schedulers both count on all four cores, and we did not find out whether that is the cause.
+[Separate machines](mirror-against-trails.md) gave the same verdict.
 
 ## What does not grow
 
@@ -84,7 +62,7 @@ With both holders of a partition killed in a move, every other top still had eac
 
 - A dead replica's load falls on one peer in each other cell, whose trails are cold for it. Lookup servers divide it among all.
 - Lookup cells borrow no records. If all holders of a range are slow or dead, its labels get only the voters' small budget.
-- The ranges are fixed and equal, so the holders of the most popular labels fill first. The three holders of one range refused most late in the run, though we did not check that this was why.
+- The ranges are fixed and equal, whatever their load. For a while the three holders of one range refused most lookups, and we did not find why.
 - A young log's top is built again each time that it deepens, and lookups gather meanwhile.
 - Shared lookup servers serve every log, so one log cannot have lookup cells while another keeps those.
 - The wave has run on lookup cells only at a thousandth of the size.
