@@ -144,3 +144,8 @@ The cause was a stable collapse. One head in six was late, and each late head cu
 So the last part's fix for resent writes had traded lost updates for the move's pace. A new leader starts with a whole share, which is why a restart helped briefly.
 
 Neither slow leader handed over, since their heads were late by under two seconds. Four of the six restarted voters' machines still had a replica that was not ready after a minute.
+
+## The question for run 4
+
+Since run 3 the move's collapse has a fix, a hindered leader hands over, edges send fewer packets, and generators take over each other's sleepers. At a quarter of the size they have missed almost nothing.
+Is the whole story now clean on `268.toml`, and how long does the wave take? The leases now last 30 s in place of 6, and the rest stays as it was.
