@@ -39,3 +39,14 @@ If the cells' epoch is of another branch, the log now halts after its start, whe
 
 `TestReseedingBehindAWitnessSeeds` and `TestAReseedSignsAgainAHeadThatOnlyALookupCellHas` passed seeds 90,900,000 to 90,900,023, under traffic.
 `TestAReseededLogHaltsBeforeItOutvotesTheWitnessThatHadAnotherHead` is the case that rules out the first option.
+With the comparison taken out, that log signs twenty heads past the one that it was shown. With the old inquiry, the other two tests are refused.
+
+On real processes, we stopped the witness so that an epoch with twelve updates waited for its head. We killed the replicas that were to miss the head, let the witness go on, and emptied the sequencers.
+
+| Holder of the head | Before (the parent of 47446743) | Now |
+| --- | --- | --- |
+| The witness, with the only cell that had it emptied | Refused | Reseeded, and all twelve were found. |
+| A lookup cell, with a further epoch. All twelve phones had been told that their updates were saved. | Refused | Reseeded, and all twelve were found. |
+
+Each was one run. We did not try a final head or a signer in these cases.
+We also did not check that a recovery would have lost the epoch. It is given the witnesses' roots, so perhaps it would not.
