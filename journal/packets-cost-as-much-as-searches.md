@@ -69,11 +69,14 @@ We lost the third run of the new code to a slip of our own. At 55,000 a second b
 
 **So on loopback the gain in time is within the noise, and the price is 2 ms at the median and 4 at the p99.** The gain is in the kernel and the tunnel, at about 60 µs for each packet.
 
+A run at a quarter of the size then had these changes, with eight edges and seven servers of both logs. Each server had 3,100 to 3,800 packets a second each way, and 0.8 to 0.9 cores in the kernel.
+Its layout differs too much to give the gain. Half of its searches needed the fence early in the move, and the lookups' p50 was 11 to 17 ms, against 11 at full size. Some of that is the ride.
+
 ## What did not pay
 
 | Try | Result |
 | --- | --- |
-| One poll of the network for each half millisecond of the clock, in place of each core's work ("Poll the network by the clock of all cores") | 99 and 101 µs against 114 and 106 at 23,000 a second, and no clear gain when full. But in the scheduler's test, epochs came up to 2.5 s late beside a flood. We think that the polls are also what keeps upkeep, which holds no core, from overfilling the processors. |
+| One poll of the network for each half millisecond of the clock, in place of each core's work (bcb50bfc) | 99 and 101 µs against 114 and 106 at 23,000 a second, and no clear gain when full. But in the scheduler's test, epochs came up to 2.5 s late beside a flood. We think that the polls are also what keeps upkeep, which holds no core, from overfilling the processors. |
 | Profile-guided compilation | 140 against 148 µs in one pair, for four core-minutes of each build |
 | Fuller packets, to warm the processor's caches | One edge in place of 32, with the same load, took a search from 136 µs to 111. That bounds what any loop for each core could gain on loopback. |
 | Huge pages for a mirror on tmpfs | With `huge=within_size`, writing, first reading and freeing a megabyte took 0.3 ms in place of 1.1, and eight random reads 450 ns in place of 700. [A whole server](a-lookup-server-that-fits.md) had shown no gain for searches, so we did not repeat that. |
