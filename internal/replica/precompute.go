@@ -27,7 +27,7 @@ const (
 	// precomputationsPerTurn labels take two or three milliseconds. A tombstone needs no proof or several, so the last
 	// of a turn's vector lanes are idle, and with fewer labels that would be much of the turn.
 	precomputationsPerTurn = 64
-	// precomputationLag is how long a call gives way to syncs, which phones wait for.
+	// precomputationLag is how long a call gives way to epochs and syncs, which phones wait for.
 	precomputationLag = time.Second
 )
 
@@ -40,6 +40,9 @@ func (w *writer) precompute(ctx context.Context, items []protocol.Item) (*protoc
 	results := &protocol.PutResults{Each: make([]protocol.PutResult, len(items))}
 	chunks, due := slices.Collect(slices.Chunk(items, precomputationsPerTurn)), w.env.Host.Monotonic()+precomputationLag
 	return results, w.env.Scheduler.Each(ctx, admission.Background, len(chunks), func(i int, turn *admission.Turn) error {
+		if err := turn.Aside(func() error { v.Disk().GiveWay(ctx, max(due-w.env.Host.Monotonic(), 0)); return nil }); err != nil {
+			return err
+		}
 		if err := turn.StandBack(admission.Sync, due); err != nil || !w.precomputations.haveRoom(w.env.Host.Uptime()) {
 			return err
 		}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"os"
+	"runtime"
 	"testing"
 	"time"
 	"unsafe"
@@ -23,6 +24,11 @@ func uncached(t testing.TB, w *workload, versions int) *content {
 func evicted(t testing.TB, w *workload, versions int) host.Dir {
 	disk := host.Dir(t.TempDir())
 	must(t, second(WritePartition(disk, benchBits, 0, sourceOf(benchSize, w.past(versions)))))
+	evict(t, disk)
+	return disk
+}
+
+func evict(t testing.TB, disk host.Dir) {
 	names, err := disk.List()
 	must(t, err)
 	for _, name := range names {
@@ -31,7 +37,6 @@ func evicted(t testing.TB, w *workload, versions int) host.Dir {
 		file.Evict(0, 1<<32)
 		must(t, file.Close())
 	}
-	return disk
 }
 
 // BenchmarkColdApply applies epochs of a move to a partition whose files are not cached.
@@ -164,4 +169,28 @@ func TestAReplicaThatAnswersPhonesReadsItsHistoryInAtTheSeal(t *testing.T) {
 			t.Errorf("with %d stripes, %d pages of history are cached", stripes, cached)
 		}
 	}
+}
+
+// BenchmarkColdEpochs times the first epochs of a move on a replica whose files are not cached. Give it many -partitions.
+func BenchmarkColdEpochs(b *testing.B) {
+	disk := host.Dir(b.TempDir())
+	r := newSustainedLoad(b, disk, 1<<20)
+	evict(b, disk)
+	r.config.Workers = 1
+	s, err := Open(host.OS{}, disk, r.config)
+	must(b, err)
+	defer s.Close()
+	const epochs = 10
+	var times []time.Duration
+	var before, after unix.Rusage
+	runtime.LockOSThread() // so that the waits are this task's, since one worker applies
+	defer runtime.UnlockOSThread()
+	must(b, unix.Getrusage(unix.RUSAGE_THREAD, &before))
+	for range epochs {
+		times = append(times, r.step(b, s))
+	}
+	must(b, unix.Getrusage(unix.RUSAGE_THREAD, &after))
+	b.ReportMetric(float64(after.Nvcsw-before.Nvcsw)/epochs, "waits/epoch")
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(milliseconds(times, 0.5), "epoch-p50-ms")
 }

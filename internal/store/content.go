@@ -125,6 +125,14 @@ func (c *content) state() epoch.State {
 
 func isEmpty(s *epoch.Slice) bool { return len(s.Writes) == 0 && len(s.Leaves) == 0 }
 
+// prefetch has the disk start to read what apply will.
+func (c *content) prefetch(entry kt.Position, s *epoch.Slice) error {
+	if err := c.admit(entry, s); err != nil {
+		return err
+	}
+	return errors.Join(c.tree.Prefetch(s.Writes), c.tree.PrefetchLeaves(s.Leaves))
+}
+
 // apply makes the changes of one entry. If it fails, it may have made some of them.
 func (c *content) apply(entry kt.Position, s *epoch.Slice) error {
 	if err := c.admit(entry, s); err != nil {

@@ -323,3 +323,18 @@ func TestARestartHasLittleToApplyAgainHoweverLargeTheBudget(t *testing.T) {
 		}
 	}
 }
+
+func TestWorkGivesWayToAnEpochForAtMostItsLimit(t *testing.T) {
+	h, m := sim.New(t, 1).Operator.Host, newModel(3, 1)
+	s, err := Open(h, sim.NewDisk(1), m.config(1<<20))
+	must(t, err)
+	defer s.Close()
+	h.Go(func() { must(t, s.exclusively(func() error { return host.Sleep(context.Background(), h, 3*time.Second) })) })
+	must(t, host.Sleep(context.Background(), h, time.Second))
+	for _, c := range []struct{ limit, want time.Duration }{{time.Second / 2, time.Second / 2}, {time.Minute, 3 * time.Second / 2}, {time.Minute, 0}} {
+		began := h.Uptime()
+		if s.GiveWay(context.Background(), c.limit); (h.Uptime() - began).Round(100*time.Millisecond) != c.want {
+			t.Errorf("with a limit of %v it waited %v, not %v", c.limit, h.Uptime()-began, c.want)
+		}
+	}
+}

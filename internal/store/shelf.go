@@ -96,18 +96,31 @@ func (s *shelf) applySlices(e *epoch.Epoch) error {
 	if changes == 0 {
 		return nil
 	}
+	// Each partition would otherwise wait for the disk twice, and on a busy machine each wait is followed by one for a processor.
+	for _, c := range s.partitions {
+		if slice := c.lacking(e); slice != nil && host.Missing() {
+			_ = c.prefetch(e.Position, slice) // apply meets any failure again
+		}
+	}
 	return host.Each(s.host, len(s.partitions), min(s.config.Workers, 1+changes/changesPerWorker), func(i int) error {
 		c := s.partitions[i]
-		if !e.Range.Contains(c.partition) { // it was gained later, so its files have the epoch
-			return nil
+		if slice := c.lacking(e); slice != nil {
+			c.failure = c.apply(e.Position, slice)
+			return c.failure
 		}
-		slice := &e.Slices[c.partition-e.Range.First]
-		if isEmpty(slice) || e.Position.Size() <= c.size {
-			return nil
-		}
-		c.failure = c.apply(e.Position, slice)
-		return c.failure
+		return nil
 	})
+}
+
+// lacking returns the partition's changes in an epoch, or nil if there are none that its files lack.
+func (c *content) lacking(e *epoch.Epoch) *epoch.Slice {
+	if !e.Range.Contains(c.partition) { // it was gained later, so its files have the epoch
+		return nil
+	}
+	if slice := &e.Slices[c.partition-e.Range.First]; !isEmpty(slice) && e.Position.Size() > c.size {
+		return slice
+	}
+	return nil
 }
 
 // agree compares the partitions with a head, but for those whose files are newer than it.

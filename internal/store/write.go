@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/store/journal"
@@ -35,6 +36,14 @@ func (s *Store) Apply(e *epoch.Epoch) error {
 		}
 		return s.fail(s.journal.Append(e))
 	})
+}
+
+// GiveWay waits, for at most some time, while an epoch is being applied or synced. A head waits for those, so work that nothing
+// waits for should call it between its steps. That would otherwise take the processor whenever the epoch waits for the disk.
+func (s *Store) GiveWay(ctx context.Context, limit time.Duration) {
+	if s.writing.Take(ctx, limit) == nil {
+		s.writing.Release()
+	}
 }
 
 // admit checks that an epoch may come next.

@@ -79,6 +79,17 @@ func (s *Single) Prefetch(writes []epoch.Write) error {
 	return s.tree.read(s.partition.index, func(*branch) { s.partition.askFronts(writes) })
 }
 
+// PrefetchLeaves has the disk start to read what inserting some of the partition's leaves will.
+func (s *Single) PrefetchLeaves(leaves []kt.Leaf) error {
+	return s.tree.read(s.partition.index, func(root *branch) {
+		for i := range leaves {
+			shard := root.find(nodeOf(&leaves[i].Key, deepestPage)).shard
+			page, _ := shard.place(&leaves[i].Key)
+			shard.ask(page)
+		}
+	})
+}
+
 // Update is what one write does to a label.
 type Update struct {
 	Hash  epoch.LabelHash
