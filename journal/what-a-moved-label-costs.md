@@ -51,13 +51,15 @@ This is the check that makes an update a compare-and-set, so the verdicts must n
 The last epoch is such an epoch exactly if any remembered epoch of the label is, and `writtenSince` looks in just those epochs' sets. The sets come and go with the lists that a snapshot stores, whose format is unchanged.
 `TestAWriteConflictsExactlyIfItsCheckMissedARememberedWrite` compares 20,000 verdicts with the old rule, across restores.
 
-## What lost
+## A cold voter waits for its disk, a partition at a time
 
-At a quarter of the size, a voter of one core spent a quarter of it applying epochs, partly from a cold disk, and its heads took a second.
+At a quarter of the size, with voters of one core and little free memory, the old log's heads took 1.2 s and the move sank to half of its limit. Yet applying epochs took only a twelfth of a voter's core.
+Processor profiles could not show why. Profiles of goroutines did: of eleven that caught such a voter applying, seven were waiting for a page and two were asking for one. Each of 85 partitions asked for its fronts and waited, and then for its leaves.
+After each wait the epoch also had to get the core back from the move's proofs, since a voter applies epochs outside its scheduler.
 
-| Tried | Result |
+| Change | By itself |
 | --- | --- |
-| Ask the disk for all of an epoch's pages before applying any partition (ASKED) | 22 ms against 25 to 45 on four cores, but 42 to 51 against 38 to 42 on one busy core. The test machine's disk may be too fast to show a gain. |
-| Have the proofs wait while their replica applies an epoch (WAITED) | Heads were as old, in four pairs of drills with nodes of one core. Those epochs were warm and short. |
+| While the cache is missing pages, ask the disk for the whole epoch before applying any of it | `BenchmarkColdEpochs -partitions 85 -versions 20000` waits 6 times in an epoch and not 177, and takes 12 ms and not 38. With 32 partitions on one busy core it took 42 to 51 ms against 38 to 42, since the second asking is not free. |
+| A precomputation waits for up to a second while its replica applies an epoch | No gain in four pairs of drills, whose epochs were warm and short. It is kept on the argument above. |
 
-Either may still help a voter that is both cold and full, which no drill on one machine gives.
+**We first took both back** (488dac5b, fe3fa518), since the test machine's disk answers too quickly to show a gain in time. We should have counted the waits. Neither has yet run on separate machines.
