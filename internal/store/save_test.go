@@ -329,7 +329,9 @@ func TestWorkGivesWayToAnEpochForAtMostItsLimit(t *testing.T) {
 	s, err := Open(h, sim.NewDisk(1), m.config(1<<20))
 	must(t, err)
 	defer s.Close()
-	h.Go(func() { must(t, s.exclusively(func() error { return host.Sleep(context.Background(), h, 3*time.Second) })) })
+	h.Go(func() {
+		must(t, s.exclusively(func() error { return host.Sleep(context.Background(), h, 3*time.Second) }))
+	})
 	must(t, host.Sleep(context.Background(), h, time.Second))
 	for _, c := range []struct{ limit, want time.Duration }{{time.Second / 2, time.Second / 2}, {time.Minute, 3 * time.Second / 2}, {time.Minute, 0}} {
 		began := h.Uptime()
