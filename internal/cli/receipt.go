@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -26,9 +27,13 @@ func (a *app) receiptCommand() *cobra.Command {
 		Long: `Check every statement, record the receipt in the new log, and write it to a folder with its evidence.
 
 It is refused while a cohort is neither finished nor excepted. A log has one receipt, so running
-this again only writes the folder anew.`,
+this again only writes the folder anew.
+
+Outside a trial cluster it is also refused within the log's window after its seal, and while under 90%
+of the enrolled devices have closed the log. --override lifts both, and the receipt then says so for good.`,
 	}, exporting(a.record))
 	record.Flags().String("out", "", "the `folder` for the receipt and its evidence (default D/receipts/LOG)")
+	record.Flags().String("override", "", "the `reason` to go ahead early or with few statements; it is published in the receipt")
 	cmd := &cobra.Command{Use: "receipt", Short: "Record or verify the receipt that lets the old log retire"}
 	cmd.AddCommand(record, a.verifyCommand())
 	return cmd
@@ -36,6 +41,7 @@ this again only writes the folder anew.`,
 
 func (a *app) record(ctx context.Context, r retirement) error {
 	out := cmp.Or(r.flag("out"), a.receiptDir(r.log))
+	r.Override = r.flag("override")
 	recorded, err := r.Record(ctx, r.log, out)
 	r.Done()
 	if err != nil {
@@ -56,7 +62,13 @@ type receiptJSON struct {
 	Closed   uint64 `json:"closed"`
 	Verified bool   `json:"verified"`
 	// ListUnproven is set for a folder that is too old to show that the frozen list never changed.
-	ListUnproven bool `json:"list_unproven,omitempty"`
+	ListUnproven bool          `json:"list_unproven,omitempty"`
+	Override     *overrideJSON `json:"override,omitempty"`
+}
+
+type overrideJSON struct {
+	Reason string `json:"reason"`
+	Early  int64  `json:"early_ms"` // what was left of the log's window
 }
 
 func describeReceipt(r *receipt.Receipt, folder string) (receiptJSON, string) {
@@ -73,6 +85,14 @@ func describeReceipt(r *receipt.Receipt, folder string) (receiptJSON, string) {
 	fmt.Fprintf(text, "Log %s\nended at size %d with root %s.\n\n", j.Log, j.TreeSize, j.Root)
 	writeCohorts(text, j.Cohorts)
 	fmt.Fprintf(text, "It holds statements from %d of %d enrolled devices, and excepts %d.\n", j.Closed, j.Devices, j.Devices-j.Closed)
+	if o := r.Override; o != nil {
+		j.Override = &overrideJSON{o.Reason, o.Early.Milliseconds()}
+		when := "after the log's window had passed"
+		if o.Early > 0 {
+			when = fmt.Sprintf("with %v of the log's window left", o.Early.Round(time.Second))
+		}
+		fmt.Fprintf(text, "OVERRIDE: the operator chose to record it %s, and with %d%% of the devices closed.\nThe signed reason is %q.\n", when, 100*j.Closed/j.Devices, o.Reason)
+	}
 	return j, text.String()
 }
 

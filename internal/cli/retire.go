@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/retire"
 )
@@ -40,7 +41,7 @@ func (a *app) retiring(check need, cmd *cobra.Command, run func(context.Context,
 		}
 		shown := a.progress("")
 		defer shown.Done()
-		o := retire.Operator{Host: host.OS{}, Net: f.Net(), Layout: f.Layout, Key: key, Uncounted: f.MayHaveLostCohorts(log), Progress: shown.Step}
+		o := retire.Operator{Host: host.OS{}, Net: f.Net(), Layout: f.Layout, Key: key, Trial: local.Is(f.Dir), Uncounted: f.MayHaveLostCohorts(log), Progress: shown.Step}
 		return run(ctx, retirement{o, shown, f, cmd, log.Name, args})
 	})
 	return a.dirFlag(cmd)
@@ -65,6 +66,7 @@ func (a *app) retireCommand() *cobra.Command {
 
 Without a receipt it is refused, and names each cohort that is neither finished nor excepted.
 Logs retire oldest first, so it is also refused until the log before this one has retired.
+Outside a trial cluster it is refused within the log's window after its seal, unless the receipt has an override.
 It stops no node and deletes nothing. Publish the archive on any file server, then stop the
 log's nodes: a phone that returns later proves its head from the archive and finds the new log.`,
 	}, exporting(func(ctx context.Context, r retirement) error {

@@ -50,6 +50,9 @@ func (o Operator) Retire(ctx context.Context, log, dir string) error {
 	if err != nil {
 		return fmt.Errorf("the recorded receipt: %w", err)
 	}
+	if err := d.awaitWindow(ctx, r); err != nil {
+		return err
+	}
 	if err := d.export(ctx, dir); err != nil {
 		return err
 	}

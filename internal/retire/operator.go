@@ -27,8 +27,12 @@ type Operator struct {
 	Host   host.Host
 	Net    rpc.Network
 	Layout layout.Source
-	// Key signs exceptions. Only Except and Freeze need it.
+	// Key signs exceptions and overrides. Only Except, Freeze and a Record with an Override need it.
 	Key ed25519.PrivateKey
+	// Trial says that no real phone uses the cluster, so its logs may retire at once and with few statements.
+	Trial bool
+	// Override, unless it is empty, is the reason for which Record may do that in any cluster. The receipt publishes it.
+	Override string
 	// Uncounted says that the logs may lack an enrolment with no sign of it. Freezing then needs the operator's count.
 	Uncounted bool
 	// Progress, unless it is nil, is told how far each long step has come. A total of zero is

@@ -20,6 +20,9 @@ import (
 // in the newest log, and adds the proofs of that. If a receipt is recorded already, it writes the
 // folder for that one.
 func (o Operator) Record(ctx context.Context, log, dir string) (*receipt.Receipt, error) {
+	if err := o.checkOverride(); err != nil {
+		return nil, err
+	}
 	d, err := o.open(ctx, log)
 	if err != nil {
 		return nil, err
@@ -52,7 +55,7 @@ func (o Operator) Record(ctx context.Context, log, dir string) (*receipt.Receipt
 	return r, d.writeProofs(ctx, r, folder(dir))
 }
 
-// receipt returns the receipt that is recorded, or else the registrar's draft.
+// receipt returns the receipt that is recorded, or else the registrar's draft if that passes the brake.
 func (d *retirement) receipt(ctx context.Context) (*receipt.Receipt, error) {
 	if d.has(chain.TopicReceipt) {
 		return d.recorded(ctx)
@@ -68,7 +71,11 @@ func (d *retirement) receipt(ctx context.Context) (*receipt.Receipt, error) {
 	if err != nil {
 		return nil, err
 	}
-	return d.accept(*draft)
+	r, err := d.accept(*draft)
+	if err != nil {
+		return nil, err
+	}
+	return r, d.brake(ctx, r)
 }
 
 func (d *retirement) writeEvidence(ctx context.Context, r *receipt.Receipt, out folder) error {

@@ -47,6 +47,16 @@ type Receipt struct {
 	Enrolment
 	Final    kt.SignedRoot
 	Outcomes []Outcome // one for each of the Cohorts
+	// Override is nil unless the operator said that the receipt should be recorded early, or with few statements.
+	Override *Override
+}
+
+// AllClosed returns the sum of Closed over the cohorts.
+func (r *Receipt) AllClosed() (total uint64) {
+	for i := range r.Cohorts {
+		total += uint64(r.Closed(i))
+	}
+	return total
 }
 
 // Closed returns how many statements the receipt commits to for the cohort at an index.
@@ -73,7 +83,7 @@ func (r *Receipt) Encode() []byte {
 	}
 	return encode(magic, func(b *cryptobyte.Builder) {
 		r.add(b, version)
-		addHead(b, r.Final)
+		addHead(b, r.recordedHead())
 		for _, o := range r.Outcomes {
 			o.add(b)
 		}
@@ -108,7 +118,7 @@ func (o Outcome) add(b *cryptobyte.Builder) {
 	b.AddBytes(o.Exception.Signature[:])
 }
 
-// Parse is the inverse of Encode. It also checks the operator's signature on each exception.
+// Parse is the inverse of Encode. It also checks the operator's signature on each exception, and on an override.
 // For a record that is only a summary it fails with ErrSummary.
 func Parse(encoded []byte) (*Receipt, error) {
 	if bytes.HasPrefix(encoded, []byte(summaryMagic)) {
@@ -122,6 +132,9 @@ func Parse(encoded []byte) (*Receipt, error) {
 		if err := o.checkException(r.Operator, r.Log, r.Cohorts[i]); err != nil {
 			return nil, err
 		}
+	}
+	if err := r.takeOverride(); err != nil {
+		return nil, err
 	}
 	return r, nil
 }

@@ -60,7 +60,7 @@ type Summary struct {
 }
 
 func (r *Receipt) summary() *Summary {
-	s := &Summary{listSummary: r.Enrolment.summary(), final: r.Final, outcomes: newTree(r.Outcomes, Outcome.add).root}
+	s := &Summary{listSummary: r.Enrolment.summary(), final: r.recordedHead(), outcomes: newTree(r.Outcomes, Outcome.add).root}
 	if !r.Summarised() {
 		s.whole = r
 	}

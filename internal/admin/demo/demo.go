@@ -92,7 +92,7 @@ func (s *stage) build(ctx context.Context) (err error) {
 		return err
 	}
 	s.mover = operator.Operator{Host: host.OS{}, Net: s.cluster.Net(), Layout: s.cluster.Layout}
-	s.retirer = retire.Operator{Host: host.OS{}, Net: s.cluster.Net(), Layout: s.cluster.Layout, Key: key}
+	s.retirer = retire.Operator{Host: host.OS{}, Net: s.cluster.Net(), Layout: s.cluster.Layout, Key: key, Trial: true}
 	o := s.cluster.ClientOptions()
 	o.Archive = archive.FS(os.DirFS(s.path("archive")))
 	s.fresh, err = client.New(o)
