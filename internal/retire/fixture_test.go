@@ -49,7 +49,7 @@ const (
 func newCluster(t *testing.T, seed uint64, logs ...string) *cluster {
 	w := sim.New(t, seed)
 	c := &cluster{t: t, ctx: t.Context(), world: w, logs: map[string]*kttest.Log{}}
-	c.Operator = retire.Operator{Host: w.Operator.Host, Net: w.Operator.Net, Layout: w.Operator.Layout, Key: deviceKey("operator", 0)}
+	c.Operator = retire.Operator{Host: w.Operator.Host, Net: w.Operator.Net, Layout: w.Operator.Layout, Key: deviceKey("operator", 0), Trial: true}
 	w.Layout = &layout.Cluster{Registrar: &layout.Node{Identity: layout.Identity{Name: "registrar", Role: layout.Registrar}}}
 	for i, name := range logs {
 		c.addLog(name, append([]string{""}, logs...)[i])

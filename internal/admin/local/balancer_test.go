@@ -206,7 +206,7 @@ func TestBehindNginxWithURLsThatChange(t *testing.T) {
 	b.expect(b.app(shipped, client.NoStorage), 1)
 
 	device := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	retirer := retire.Operator{Host: host.OS{}, Net: b.Net(), Layout: b.Layout, Key: must(b.OperatorKey())}
+	retirer := retire.Operator{Host: host.OS{}, Net: b.Net(), Layout: b.Layout, Key: must(b.OperatorKey()), Trial: true}
 	must(retirer.Enrol(ctx, "old", "phones", retire.Keys([]receipt.DeviceKey{receipt.DeviceKey(device.Public().(ed25519.PublicKey))})))
 	must(mover.Seal(ctx, "old"))
 	b.must(retirer.Freeze(ctx, "old"))

@@ -63,7 +63,7 @@ func TestASharedServerFollowsTheChainWithNoRestart(t *testing.T) {
 	must(sleeper.Lookup(ctx, []byte("alice")))
 
 	mover := operator.Operator{Host: host.OS{}, Net: r.Net(), Layout: r.Layout}
-	retirer := retire.Operator{Host: host.OS{}, Net: r.Net(), Layout: r.Layout, Key: must(r.OperatorKey())}
+	retirer := retire.Operator{Host: host.OS{}, Net: r.Net(), Layout: r.Layout, Key: must(r.OperatorKey()), Trial: true}
 	device := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	r.underLoad(func() {
 		r.addNewLog()

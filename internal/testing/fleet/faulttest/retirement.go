@@ -36,7 +36,7 @@ func (t *trial) act(op check.Op, take func(retire.Operator, *check.Record) error
 		return err
 	}
 	r := t.accounts.begin(op, operator, nil)
-	err = take(retire.Operator{Host: host.OS{}, Net: t.Site.Net(), Layout: t.Site.Layout, Key: key}, r)
+	err = take(retire.Operator{Host: host.OS{}, Net: t.Site.Net(), Layout: t.Site.Layout, Key: key, Trial: true}, r)
 	if op == check.Receipt && api.Is(err, api.Unfinished) {
 		r.Outcome = check.Refused
 	}

@@ -1,0 +1,88 @@
+package retire_test
+
+import (
+	"errors"
+	"os"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/kt/receipt"
+)
+
+// braked returns a real cluster whose old log has just been sealed, and closed by some of ten devices. Its window is an hour.
+func braked(t *testing.T, closed int) *cluster {
+	c := newCluster(t, 1, "old", "new")
+	c.Trial = false
+	c.must(c.enrol("phones", 10))
+	c.seal("old")
+	c.must(errors.Join(c.Freeze(c.ctx, "old"), c.Except(c.ctx, "old", "phones", "lost")))
+	c.world.Until(time.Minute, func() bool { return false })
+	for i := range closed {
+		c.must(c.send(c.statement("phones", i)))
+	}
+	return c
+}
+
+// receiptAsPublished records the receipt, and returns it as an outsider reads it.
+func (c *cluster) receiptAsPublished() *receipt.Recorded {
+	c.t.Helper()
+	dir := c.t.TempDir()
+	_, err := c.Record(c.ctx, "old", dir)
+	c.must(err)
+	recorded, err := receipt.Verify(os.DirFS(dir), c.configs(), nil)
+	c.must(err)
+	return recorded
+}
+
+func TestTheBrakeHoldsForAWindowAndForNineDevicesInTen(t *testing.T) {
+	c := braked(t, 8)
+	c.refused(c.record(), api.Unfinished, "window of 1h0m0s")
+	c.logs["new"].Commit(59 * time.Minute)
+	c.refused(c.record(), api.Unfinished, "window of 1h0m0s")
+	c.logs["new"].Commit(time.Minute)
+	c.refused(c.record(), api.Unfinished, "yet:\n  only 8 of 10 enrolled devices")
+	c.refused(c.Retire(c.ctx, "old", t.TempDir()), api.Unfinished, "no receipt is recorded")
+
+	c.must(c.send(c.statement("phones", 8)))
+	c.Override = "not needed"
+	if r := c.receiptAsPublished(); r.Override != nil {
+		t.Errorf("a receipt that passed the brake has the override %+v", r.Override)
+	}
+	c.must(c.Retire(c.ctx, "old", t.TempDir()))
+}
+
+func TestAnOverrideStaysInTheReceipt(t *testing.T) {
+	for _, closed := range []int{0, 1, 10} { // the record is a summary only for the second
+		c := braked(t, closed)
+		c.refused(c.record(), api.Unfinished, "--override")
+		c.Override = "two\nlines"
+		c.refused(c.record(), api.Invalid, "one line")
+		key := c.Key
+		c.Override, c.Key = "the key was stolen", deviceKey("stranger", 0)
+		c.refused(c.record(), api.Forbidden, "another operator key")
+		c.Key = key
+		c.receiptAsPublished()
+
+		c.Override = "" // as in a later run
+		r := c.receiptAsPublished()
+		if o := r.Override; o == nil || o.Reason != "the key was stolen" || o.Early < 59*time.Minute || o.Early > time.Hour {
+			t.Fatalf("with %d closed, the override is %+v", closed, o)
+		}
+		c.must(c.Retire(c.ctx, "old", t.TempDir()))
+		c.world.Until(time.Minute, func() bool { return false })
+		if standing := c.standing("phones", 0); len(standing) != 1 || (standing[0].Exception == "") != (closed > 0) {
+			t.Errorf("with %d closed, a device's standing is %+v", closed, standing)
+		}
+	}
+}
+
+func TestAReceiptFromBeforeTheBrakeWaitsOnlyForTheWindow(t *testing.T) {
+	c := braked(t, 0)
+	c.Trial = true
+	c.must(c.record())
+	c.Trial = false
+	c.refused(c.Retire(c.ctx, "old", t.TempDir()), api.Unfinished, "window")
+	c.logs["new"].Commit(time.Hour)
+	c.must(c.Retire(c.ctx, "old", t.TempDir()))
+}
