@@ -78,7 +78,7 @@ Exit codes: 0 done, 1 error, 2 usage, 3 refused for now, 4 the log misbehaved.`,
 		{"As a phone", []*cobra.Command{a.lookupCommand(), a.updateCommand(), a.expectCommand(), a.monitorCommand(), a.headsCommand(), a.evidenceCommand()}},
 		{"As the operator", []*cobra.Command{
 			a.statusCommand(), a.dashboardCommand(), a.importCommand(), a.migrateCommand(), a.cohortCommand(), a.receiptCommand(), a.retireCommand(),
-			a.eraseCommand(), a.heardFlag(a.erasuresCommand()), a.heardFlag(a.backupCommand()), a.tokenCommand(),
+			a.historyCommand(), a.eraseCommand(), a.heardFlag(a.erasuresCommand()), a.heardFlag(a.backupCommand()), a.tokenCommand(),
 		}},
 		{"As the account service", []*cobra.Command{a.publishCommand(), a.publisherCommand(), a.diffCommand()}},
 		{"Deploying", []*cobra.Command{a.heardFlag(a.initCommand()), a.kubernetesCommand(), a.nodeCommand(), a.edgeCommand(), a.signerCommand(), a.heardFlag(a.lookupServersCommand()), a.witnessCommand(), a.auditorCommand(), a.heardFlag(a.rotateCommand()), a.fsckCommand(), a.heardFlag(a.reseedCommand()), a.heardFlag(a.recoverCommand()), a.noticeCommand(), a.heardFlag(a.vouchCommand())}},

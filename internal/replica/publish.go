@@ -93,7 +93,7 @@ func (w *writer) publishHere(ctx context.Context, rows *protocol.RowBatch) (*pro
 	results := &protocol.RowResults{Each: make([]protocol.RowResult, len(rows.Each))}
 	changes := make([]*change, len(rows.Each))
 	for i := range rows.Each {
-		p := publishing{&rows.Each[i], lost, &results.Each[i]}
+		p := publishing{&rows.Each[i], lost, w.stampKey, &results.Each[i]}
 		changes[i] = &change{label: p.row.Label, hash: w.preparer.Placement.Hash(p.row.Label), rule: p.rule}
 	}
 	_, failure := w.drive(ctx, changes, least)
@@ -121,6 +121,7 @@ func (s *standing) publish(values []epoch.OpenedValue, published epoch.Publicati
 type publishing struct {
 	row    *protocol.Row
 	loss   protocol.Loss
+	stamps write.StampKey
 	result *protocol.RowResult
 }
 
@@ -151,7 +152,7 @@ func (p publishing) rule(s *standing) *write.Draft {
 	case awaitTombstone:
 		return s.add(nil)
 	case addVersion:
-		return s.publish(write.Open(p.row.Value), epoch.Publication{Next: p.row.Revision + 1, Versions: label.versions + 1})
+		return s.publish(p.stamps.Open(epoch.Published, p.row.Value), epoch.Publication{Next: p.row.Revision + 1, Versions: label.versions + 1})
 	case reviseOnly:
 		return s.publish(nil, epoch.Publication{Next: p.row.Revision + 1, Versions: label.versions})
 	}

@@ -108,7 +108,7 @@ func (w *writer) putHere(ctx context.Context, puts *protocol.Puts) (*protocol.Pu
 	}
 	results, changes := make([]protocol.PutResult, len(puts.Items)), make([]*change, len(puts.Items))
 	for i, item := range puts.Items {
-		p := put{puts.Intent, item.Value, item.Opening, item.Published, loss, &results[i]}
+		p := put{puts.Intent, item.Value, item.Opening, item.Published, loss, w.stampKey, &results[i]}
 		changes[i] = &change{label: item.Label, hash: w.preparer.Placement.Hash(item.Label), rule: p.rule, cleared: cleared, isCopy: isCopy, class: class}
 	}
 	v, err := w.driveWhile(ctx, changes, least, guard)
@@ -196,6 +196,7 @@ type put struct {
 	opening   kt.Opening // or zero
 	published epoch.Publication
 	loss      protocol.Loss // known only for a Create
+	stamps    write.StampKey
 	result    *protocol.PutResult
 }
 
@@ -234,7 +235,7 @@ func (p put) load(s *standing) *write.Draft {
 	case step == awaitTombstone:
 		return s.add(nil)
 	case step == addVersion:
-		return s.publish(write.Open(p.value), p.published)
+		return s.publish(p.stamps.Open(epoch.Imported, p.value), p.published)
 	case step == reviseOnly:
 		return s.publish(nil, epoch.Publication{Next: p.published.Next, Versions: label.versions})
 	case outcome == protocol.Present && s.proposal != nil && len(s.proposal.Values) > 0:

@@ -134,6 +134,7 @@ func (r *Replica) handle(mux *rpc.Mux) {
 	protocol.ProveEnding.Handle(mux, r.router.ProveEnding)
 	reservedCall.Handle(mux, r.serveReserved)
 	protocol.EntryOf.Handle(mux, r.serveEntryOf)
+	protocol.Origins.Handle(mux, r.writer.serveOrigins)
 	protocol.RootAt.Handle(mux, r.serveRootAt)
 	protocol.Put.HandleFrom(mux, r.admitPut)
 	protocol.Publish.Handle(mux, r.writer.servePublish)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/model/write"
 	"keyferry.example/keyferry/internal/serve/read"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
@@ -19,6 +20,7 @@ type writer struct {
 	*node
 	reads        *read.Path
 	openingKey   []byte
+	stampKey     write.StampKey
 	mostVersions uint64        // in a partition
 	fullAt       atomic.Uint64 // a size at which the log was full, or zero
 
@@ -48,6 +50,9 @@ func newWriter(n *node, reads *read.Path, o Options) (w *writer, err error) {
 			return 0
 		}
 		return period/submitsPerEpoch - took
+	}
+	if w.stampKey, err = hkdf.Key(sha256.New, o.VRFSeed[:], nil, "keyferry stamps", sha256.Size); err != nil {
+		return nil, err
 	}
 	w.openingKey, err = hkdf.Key(sha256.New, o.VRFSeed[:], nil, "keyferry openings", sha256.Size)
 	return w, err
