@@ -2,9 +2,11 @@ package drill
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -89,5 +91,30 @@ func TestOtherShardsCloseTheSleepersOfAStarvedOne(t *testing.T) {
 		case <-time.After(2 * time.Minute):
 			t.Fatalf("the sleepers of shard %d did not all close", shard)
 		}
+	}
+}
+
+// The step would be lent again, and might then succeed. So a failure that was lost on its way would never be judged.
+func TestAnOutcomeOutlastsAFailedCallToItsShard(t *testing.T) {
+	var calls atomic.Int64
+	heard := make(chan outcome, 1)
+	server := httptest.NewServer(serveGob(func(told *outcomes) (bool, error) {
+		if calls.Add(1) == 1 {
+			return false, errors.New("lost")
+		}
+		heard <- told.All[0]
+		return true, nil
+	}))
+	defer server.Close()
+	other := &lender{address: server.Listener.Addr().String(), untold: make(chan outcome, 1)}
+	other.untold <- outcome{Sleeper: 7, Failure: "a lie"}
+	defer Background(t.Context(), func(ctx context.Context) { new(morning).tell(ctx, other) })()
+	select {
+	case o := <-heard:
+		if o.Sleeper != 7 || o.Failure != "a lie" {
+			t.Errorf("its shard heard %+v", o)
+		}
+	case <-time.After(30 * time.Second):
+		t.Error("its shard never heard of the failure")
 	}
 }

@@ -30,6 +30,7 @@ const (
 	feeders, loansInFlight = 4, 8
 	// tellingPause lets outcomes share a call. A feeder that finds no work waits idlePause for each shard.
 	tellingPause, idlePause = 10 * time.Millisecond, 20 * time.Millisecond
+	retellingPause          = time.Second // follows a call that failed
 	// These bound the calls to other shards. One that gives no loan in time is left alone for lenderRest.
 	borrowLimit, tellingLimit, lenderRest = 3 * time.Second, 20 * time.Second, 10 * time.Second
 )
@@ -113,7 +114,7 @@ type lender struct {
 	done       atomic.Bool
 }
 
-// call fails only for another shard, which lends again whatever is lost.
+// call fails only for another shard, which lends again any errand that is lost.
 func (l *lender) call(ctx context.Context, path string, limit time.Duration, question, answer any) (ok bool) {
 	limited, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
@@ -199,23 +200,26 @@ func (m *morning) feed(ctx context.Context, all []*lender, start func(*lender, e
 	}
 }
 
-// tell passes outcomes on to their shard.
+// tell passes outcomes on to their shard, and repeats those of a call that fails, since nobody else can judge them.
 func (m *morning) tell(ctx context.Context, l *lender) {
-	for {
-		told := outcomes{Shard: m.Own}
-		select {
-		case o := <-l.untold:
-			told.All = append(told.All, o)
-		case <-ctx.Done():
-			return
+	for told := (outcomes{Shard: m.Own}); ctx.Err() == nil; {
+		if len(told.All) == 0 {
+			select {
+			case o := <-l.untold:
+				told.All = append(told.All, o)
+			case <-ctx.Done():
+				return
+			}
 		}
 		for range len(l.untold) {
 			told.All = append(told.All, <-l.untold)
 		}
-		used := site.OwnCPU()
+		used, pause := site.OwnCPU(), retellingPause
 		told.CPU = used - time.Duration(m.toldCPU.Swap(int64(used)))
-		l.call(ctx, settlePath, tellingLimit, &told, new(bool))
-		_ = host.Sleep(ctx, host.OS{}, tellingPause) // if ctx has ended, so does the loop
+		if l.call(ctx, settlePath, tellingLimit, &told, new(bool)) {
+			told.All, pause = nil, tellingPause
+		}
+		_ = host.Sleep(ctx, host.OS{}, pause) // if ctx has ended, so does the loop
 	}
 }
 
