@@ -58,7 +58,7 @@ These are from the second run, at 70 s, on two replicas.
 
 1. **A miss costs about three hits,** and the law's tail is so long that a fifth of the lookups miss for many minutes.
 2. **One range is hotter than the rest.** The three holders of the third range had half of the lookups that edges shed, and two of them led in the first run too. We think that it has the most popular label, which is 2.7% of the lookups and has the longest answer, but did not check. Only a label's holders can answer for it.
-3. **We do not know why a fifth of each machine is idle.** Lookups held their turns twice as long as they computed, and the disk explains 1%. Using that time would about close the gap for lookups.
+3. **We do not know why a fifth of each machine is idle.** Lookups held their turns twice as long as they computed, and the disk explains 1%. Some thread was waiting for a core 55% of the time, so the replica's two threads may often be queued behind the tunnel while the other core sleeps. Using that time would about close the gap for lookups.
 4. **Monitoring starves.** It has a tenth of the turns, but a call needs several rounds and most rounds are refused, so nearly none finishes and that tenth is wasted. It would need about 0.2 cores of each replica.
 
 So this load needs about a third more than these machines have. That is an estimate, and no larger tier has run.
