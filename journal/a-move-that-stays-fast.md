@@ -34,6 +34,7 @@ The new share has a price. When the cells are truly at their limit, about half o
 No rule of safety changed. A replica never trusted a verdict: it looks at the label again in a signed head, so a write that the queue leaves out or delays is only submitted later.
 
 **We have not reproduced the whole collapse, or shown at full size that it is gone.** It needs over 10,000 labels a second, wide cells and a slow leader together.
+Our one attempt, on 32 cores with stalled sequencers and voters, gave no comparison: five of its six runs, on both builds, passed the 100 s that we had allowed.
 Two runs at a quarter of the size had these changes, and voters of one core that were full. Their old logs' heads took a second on average. Over 8 s their leaders refused 0.4% and 6% of writes, and 1.5% and 0.1% were conflicts.
 They moved 8,000 and 10,000 labels a second. The first later sank to 5,000 with nothing refused, as [its voters waited for their disks](what-a-moved-label-costs.md#a-cold-voter-waits-for-its-disk-a-partition-at-a-time).
 
