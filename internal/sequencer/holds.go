@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// holdFor is how long a mover's hold lasts, in periods. It renews it many times in each.
+	// holdFor is how long a mover's hold lasts, in intervals. It renews it many times in each, but only once in a round trip.
 	holdFor = 2
 	// disagreeFor is how long movers may differ on whether the logs work, in intervals. Each looks once a period, at a time of its own.
 	disagreeFor = 4
@@ -36,7 +36,7 @@ type hold struct {
 func (h *holds) set(swept *protocol.Swept, now, period time.Duration) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	latest := hold{lane: swept.Partitions[0], rank: *swept.Hold, expires: now + holdFor*period, settles: now + disagreeFor*interval(period)}
+	latest := hold{lane: swept.Partitions[0], rank: *swept.Hold, expires: now + holdFor*interval(period), settles: now + disagreeFor*interval(period)}
 	if swept.Trouble != nil {
 		latest.trouble, latest.fine = *swept.Trouble, *swept.Trouble == ""
 	}
