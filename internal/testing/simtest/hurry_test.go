@@ -1,0 +1,83 @@
+package simtest
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/internal/operator"
+	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/testing/apptest"
+	"keyferry.example/keyferry/internal/transport/protocol"
+)
+
+// Labels move out of turn beside their usual pieces and other movers, whose writes arrive after updates, erasures and the seal.
+func TestHurriedLabelSeeds(t *testing.T) {
+	first, last := seedRange(t)
+	for seed := first; seed <= last; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			w := sim.New(t, seed)
+			s := drawShape(w)
+			s.movers, s.lookups = 2, w.Rand.IntN(3)
+			newCluster(t, w, s).raceHurriedLabels()
+		})
+	}
+}
+
+// delayMovers makes half of the movers' writes late by up to some time, and counts their scans of one rank.
+func (c *cluster) delayMovers(most time.Duration) (hurried *int) {
+	hurried = new(int)
+	c.Net.Delay = func(m sim.Message) time.Duration {
+		var scan protocol.Scan
+		switch {
+		case m.Answer || !slices.Contains(c.machines(c.Layout.Log("old").Movers), m.From):
+		case m.Method == protocol.Frozen.Name && json.Unmarshal(m.Body, &scan) == nil && scan.To == scan.From+1:
+			*hurried++
+		case m.Method == protocol.Put.Name && c.Chance(0.5):
+			return c.Between(0, most)
+		}
+		return 0
+	}
+	return hurried
+}
+
+func (c *cluster) raceHurriedLabels() {
+	c.awaitServing()
+	labels, private := c.accounts(8), c.confide(4)
+	hurried := c.delayMovers(c.Between(time.Second, 8*time.Second))
+	load, phones := c.traffic(labels)
+	for _, label := range labels {
+		phone := c.newPhone()
+		load.every(time.Second, func() { c.save(phone, label) })
+	}
+	erased := 0
+	for _, label := range private {
+		c.Operator.Host.Go(func() {
+			for phone := c.newPhone(); !load.stopped; c.Sleep(c.Between(0, time.Second)) {
+				if saved, err := apptest.Save(ctx, phone, []byte(label), fmt.Append(nil, secretOf(label), c.Elapsed())); err == nil && saved.Log.Index == 1 {
+					break
+				}
+			}
+			c.persist(func() error { return second(c.erase(label)) })
+			erased++
+		})
+	}
+	nemesis := c.unleash(c.Rand.IntN(2))
+	c.Operator.Host.Go(func() { c.persist(func() error { return c.operator.Start(ctx, "old", operator.Pace{}) }) })
+	c.Sleep(c.Between(10*time.Second, 20*time.Second))
+	nemesis.stop()
+	c.migrate("old", operator.Pace{})
+	c.eventually(time.Minute, "each private label has moved and is erased", func() bool { return erased == len(private) })
+	load.stop()
+	c.Sleep(10 * time.Second) // for the last late write
+	c.awaitServing()
+	if p := c.progress(); p.Moved != p.Total || p.Frozen != 0 || *hurried == 0 {
+		c.fail("after %d scans out of turn, the move stands at %+v", *hurried, p)
+	}
+	c.checkWithheld(private...)
+	c.oracle.checkHeads()
+	c.checkClosing(phones)
+	c.oracle.checkLabels()
+}
