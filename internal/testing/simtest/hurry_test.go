@@ -81,3 +81,35 @@ func (c *cluster) raceHurriedLabels() {
 	c.checkClosing(phones)
 	c.oracle.checkLabels()
 }
+
+// No piece of the move gets through, so the sweep is below every label when both logs die.
+func TestARecoveryKeepsWhatBecameOfLabelsThatMovedOutOfTurn(t *testing.T) {
+	r := startRescue(t, 1)
+	for _, label := range []string{"updated", "erased", "copied", "frozen"} {
+		r.set(label, "first")
+	}
+	tombstones := true
+	r.Net.Intercept = func(m sim.Message) bool {
+		var scan protocol.Scan
+		if m.Method == protocol.Put.Name && m.From.Name == "old-mover-1" && m.To == r.replica("old") {
+			return tombstones
+		}
+		return m.Method != protocol.Frozen.Name || m.Answer || json.Unmarshal(m.Body, &scan) == nil && (scan.Ahead || scan.To == scan.From+1)
+	}
+	r.need(r.operator.Start(ctx, "old", operator.Pace{}))
+	r.eventually(time.Minute, "every label is frozen", func() bool { return r.progress().Fenced == 100 })
+	r.set("updated", "second")
+	r.set("erased", "second")
+	r.erase("erased")
+	tombstones = false
+	if _, err := apptest.Save(ctx, r.newPhone(), []byte("copied"), []byte("second")); err == nil || r.progress().Moved != 2 {
+		t.Fatalf("with no tombstone an update gave %v, and the move stands at %+v", err, r.progress())
+	}
+	older, newer := r.kill("old"), r.kill("new")
+	r.Net.Intercept = nil
+	r.recover(r.job(r.addLog(), older, newer))
+	r.expect("updated", "second")
+	r.expect("erased", "erased")
+	r.expect("copied", "first")
+	r.expect("frozen", "first")
+}
