@@ -4,7 +4,7 @@
 
 When the only mover of a small directory was killed, the fence ran on until a fifth of the accounts were frozen. Their owners could not update them until a mover returned.
 
-Each mover sends the leader a hold, a rank that the fence must not pass. A hold lapses after two periods, so that a dead mover does not stop the others. With none left, nothing held the fence but the pacer,
+Each mover sends the leader a hold, a rank that the fence must not pass. A hold lapses after two periods, and [at least 2 s](the-review-of-the-fence-and-its-writes.md), so that a dead mover does not stop the others. With none left, nothing held the fence but the pacer,
 which allows five seconds of the remembered pace and 1,024 labels more. That bound is for movers that are slow, and it is the wrong one when there are none.
 
 ## The change
