@@ -3,6 +3,7 @@
 ## The question
 
 [Without trails](an-eighth-of-the-grown-log.md), fifteen voters of two cores answered 85 of 12,500 lookups a second. Can they now answer 25,000 at a p99 of 60 ms, lose a machine, and climb out of a power cut?
+One machine cannot show that, since each replica's 27 GB of files must be four times its memory, on a disk of its own. A bare exchange between these 24 machines had a p99 of 33 ms.
 
 **No. They answer about 22,000, and almost no monitoring.** They do not collapse, and neither run had a violation. Each is a single run of `deploy/fleet/grown-eighth.toml`, and the second began from the first one's files and lists of hot trails.
 
@@ -61,7 +62,21 @@ These are from the second run, at 70 s, on two replicas.
 3. **We do not know why a fifth of each machine is idle.** Lookups held their turns twice as long as they computed, and the disk explains 1%. Some thread was waiting for a core 55% of the time, so the replica's two threads may often be queued behind the tunnel while the other core sleeps. Using that time would about close the gap for lookups.
 4. **Monitoring starves.** It has a tenth of the turns, but a call needs several rounds and most rounds are refused, so nearly none finishes and that tenth is wasted. It would need about 0.2 cores of each replica.
 
-So this load needs about a third more than these machines have. That is an estimate, and no larger tier has run.
+From that we estimated that this load needs about a third more than these machines have. **A third run showed that the estimate was too low.**
+
+## Half of the lookups fill the machines too
+
+We ran 40a4e062 on the same files at 12,500 lookups a second, with the usual updates and monitoring, expecting to find a rate that holds 60 ms. There was no violation.
+
+| From | Lookups answered a second | Their median wait, ms | Calls of `Monitor` finished a second, of 159 | Busy cores, of 30 |
+| --- | ---: | ---: | ---: | ---: |
+| 0 s | 11,810 | 33 | 10 | 22.1 |
+| 120 s | 12,227 | 25 | 72 | 22.7 |
+| 240 s, outside the loss of a machine | 12,347 | 31 | 154 | 23.6 |
+
+Monitoring took all the time that the lookups gave up, and over 1% of them were still refused. The replicas answered 2.6 million questions for under 25,000 calls that finished, so some of that was wasted on calls that failed later.
+By the busy cores, a call costs tens of milliseconds, where we had guessed 20. Its device has missed six versions on average and up to 1,500, and each needs paths that no cache has.
+**So no rate of lookups has been shown to hold 60 ms in a grown log,** and monitoring is as large a cost there as lookups. We did not run the whole grown log, since its eighth had failed.
 
 ## Refusing misses first
 

@@ -57,3 +57,16 @@ Lookups were refused while the machines were a fifth idle. Each has a process fo
 | Two logs on one machine | **One process and one scheduler** | Two of each |
 
 So the mirror stays, and the story runs on it. The manual sends a log to lookup cells once its leaves outgrow a machine.
+
+## The mirrors' own run
+
+That was 845f31c1 on 43 cores, with 27 of them busy. We stopped it at 76% moved, to keep the budget for [run 4](a-clean-run-at-full-size.md#the-question-for-run-4), so it too had no wave. There was no violation in 81 million lookups, or in the final check.
+It missed almost nothing until the third fault, and **then showed two reasons why four times these machines would not be clean.**
+
+| Fault | Cost | Cause |
+| --- | --- | --- |
+| Either leader | One update, and a gap of 2.2 s in writes | |
+| A machine of voters | No lookup, but no head for over 80 s, and 19,500 updates | Another voter of its partitions had been behind for ten minutes. This is the known issue of a slow cell beside a failed one. The killed machine took 56 s to be ready again. |
+| One of the seven lookup servers | 393,000 lookups and 2,400 updates, in 35 s | The others had only a fifth of their time idle. They lacked about a tenth, and at worst refused 36%. Refusals for forwarded requests were a large part, so we think that spilling made each search dearer. |
+
+The move's pace did not collapse, but it fell from 0.09 to 0.05% a second after the first fault, for 30 minutes in all. The voters of one core were [waiting for their disks](a-move-that-stays-fast.md), and with one of them behind, each head needed both of the others.
