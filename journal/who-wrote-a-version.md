@@ -52,4 +52,3 @@ A label of 3,000 versions, each in an entry of its own, took 5.3 s, with the clu
   save such a row after a stamped one, and that is listed as "device". So is an import by a release that kept no publication.
 - Only the latest row's revision is stored. A retired or abandoned log's versions are gone.
 - The command needs the operator's folder. A viewer may read no label, and there is no role between the two.
-- The test of a lying replica is missing: only the verifier's own tests cover the refusal of a bad proof.

@@ -60,8 +60,8 @@ func attribute(versions []PastVersion, c circumstances) {
 			v.Attribution = Attribution{Writer: ByTombstone, WriterProven: v.ValueProven}
 		case i == 0 && c.isCopy(v):
 			v.Attribution = Attribution{Writer: ByMove, WriterProven: v.ValueProven}
-			if c.arrival == inRecovery {
-				v.Writer = ByRecovery
+			if c.arrival == inRecovery { // only the servers say which kind of copy it is
+				v.Attribution = Attribution{Writer: ByRecovery}
 			}
 		case v.is(chain.KindErased):
 			v.Attribution = Attribution{Writer: ByErasure, WriterProven: v.ValueProven}

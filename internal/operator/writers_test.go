@@ -56,6 +56,7 @@ func TestWhoWroteEachVersion(t *testing.T) {
 		{"a sign-up in the move", "p", after("T", inMove), "device"},
 		{"a row in the move, whose log has retired", "P", circumstances{arrival: inMove}, "publish"},
 		{"a copy from a retired log", "pT", circumstances{arrival: inMove}, "move/device tombstone!"},
+		{"a recovery from a log that can be read", "p", after("p", inRecovery), "recovery"},
 		{"a recovery", "pp", circumstances{arrival: inRecovery}, "recovery device"},
 	} {
 		versions := pastOf(c.versions)
