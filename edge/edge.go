@@ -22,6 +22,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/relay"
+	"keyferry.example/keyferry/internal/transport/gateway"
 	"keyferry.example/keyferry/internal/transport/token"
 )
 
@@ -58,6 +59,8 @@ type Edge struct {
 	upstream *upstream
 	given    atomic.Pointer[learned] // at the start, or since by SetServers
 	learned  atomic.Pointer[learned]
+	gateway  atomic.Pointer[gateway.Gateway] // of its Server, if it has one
+	shed     atomic.Uint64                   // by RoundTrip
 	ctx      context.Context
 	cancel   context.CancelFunc
 }
@@ -90,7 +93,7 @@ func New(o Options) (*Edge, error) {
 	_ = e.tokens.Follow(e.ctx, token.Policy{}) // a policy with no keys is valid, and accepts no token
 	e.relay = relay.New(relay.Options{
 		Host: host.OS{}, Send: e.upstream.send, Full: e.upstream.full, LeastHedge: leastHedge, Seeds: e.seeds, Token: o.Token, Adopt: e.adopt,
-		Region: o.Region, Order: uint16(rand.Uint32()), Logger: o.Logger, Metrics: o.Metrics,
+		Shed: e.countShed, Region: o.Region, Order: uint16(rand.Uint32()), Logger: o.Logger, Metrics: o.Metrics,
 	})
 	go e.relay.Run(e.ctx)
 	return e, nil
@@ -175,7 +178,19 @@ func (e *Edge) RoundTrip(ctx context.Context, url string, request *api.Request) 
 			return nil, err
 		}
 	}
-	return e.relay.Answer(ctx, url[strings.LastIndexByte(url, '/')+1:], request, pass)
+	reply, err := e.relay.Answer(ctx, url[strings.LastIndexByte(url, '/')+1:], request, pass)
+	if err != nil && gateway.IsShed(request.Op, api.AsError(err).Code) {
+		e.shed.Add(1)
+	}
+	return reply, err
+}
+
+// countShed implements relay.Options.Shed. A Server refuses some requests before the relay sees them.
+func (e *Edge) countShed() uint64 {
+	if g := e.gateway.Load(); g != nil {
+		return e.shed.Load() + g.Shed()
+	}
+	return e.shed.Load()
 }
 
 // ops are what phones may ask of an edge.

@@ -39,6 +39,7 @@ func NewServer(e *Edge, certificate func() *tls.Certificate) *Server {
 		Ready: e.Ready, Origins: func() []string { return e.relay.Cluster().Origins },
 		Scheduler: s.scheduler, Memory: o.Memory / 4, Metrics: o.Metrics, Logger: o.Logger,
 	})
+	e.gateway.Store(s.gateway)
 	return s
 }
 

@@ -10,6 +10,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
+
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
@@ -133,6 +136,32 @@ func TestAnEdgeWithNewAuthoritiesLeavesTheServersThatItLearnedBefore(t *testing.
 		mended.Store(true)
 		if time.Sleep(2 * time.Second); e.relay.Cluster().Revision != 2 {
 			t.Errorf("the edge has revision %d", e.relay.Cluster().Revision)
+		}
+	})
+}
+
+func TestAnEdgeTellsTheServersOnceOfEachLookupThatItRefuses(t *testing.T) {
+	const url = "https://server.invalid"
+	synctest.Test(t, func(t *testing.T) {
+		told := prometheus.NewCounter(prometheus.CounterOpts{Name: "told"})
+		guide := relay.Guide{Shed: told, Revision: func() uint64 { return 0 }}
+		e, err := New(Options{
+			Servers: []string{url}, Token: func(context.Context) (string, error) { return "", nil }, Logger: slog.New(slog.DiscardHandler),
+			Intercept: func(ctx context.Context, _ string, q *api.Request, _ api.Transport) (*api.Reply, error) {
+				_, err := guide.Answer(ctx, q, "", nil)
+				return &api.Reply{Body: routesTo(url, 1)}, err
+			},
+		})
+		if err != nil || e.WaitReady(t.Context()) != nil {
+			t.Fatal(err)
+		}
+		defer e.Close()
+		for _, refused := range []uint64{3, 4} {
+			e.shed.Add(refused)
+			time.Sleep(5 * time.Second)
+		}
+		if got := new(dto.Metric); told.Write(got) != nil || got.GetCounter().GetValue() != 7 {
+			t.Errorf("the server was told of %v", got)
 		}
 	})
 }

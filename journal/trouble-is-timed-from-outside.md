@@ -77,10 +77,19 @@ A long merge or an import can raise this trouble for a while. Its alert waits fi
 
 A job's exit code reaches no Prometheus, and a file for the node exporter needs setting up. So `backup` tells the nodes, which show the time. They do not store it, since Prometheus remembers across their restarts.
 
+## Edges that refuse by themselves
+
+With 24,000 lookups a second offered on four shared cores, the generator's edge refused over a quarter, while the server was 70% busy and refused none. The page showed no trouble.
+
+`status` cannot ask the edges, since the cluster does not know them and they sit behind a balancer. Probes that waited in an edge's window would need a token, and would add to the load.
+But each edge already asks a server for routes every second. It now adds the number of lookups and updates that it has refused as overloaded since it last asked, and the page sums those over the servers.
+The edge cannot tell its own refusals from a server's that it passes on, so the page takes off all that the servers have refused. It thus errs low when both refuse, and the servers' own trouble shows then.
+
+With 40,000 a second offered to one server of one core, `status` named the edges in each of six readings under load, at 1% to 35% refused. The server was at most 76% busy, and refused none. We did not compare those counts with the generator's.
+
 ## What is left
 
 - The room for load is only a projection. It overstates the room of nodes that are pinned to the same few cores. The trouble "overloaded" is tested only on made-up counts.
-- A probe does not wait in an edge's window for lookups, so it misses the lookups that an edge holds or refuses by itself. With 24,000 lookups a second offered on four shared cores,
-  the generator's edge refused over a quarter, while the server was 70% busy and refused none. The page showed no trouble. The alerts cover that case, and the page needs edges to report their refusals to the servers.
+- A probe does not wait in an edge's window, so the page's wait leaves out the time for which an edge holds a lookup. An edge's refusals are told only to a server that answers it, and the page does not name the edge.
 - Only the page remembers a move through an outage. `status` run afterwards does not.
 - Phones without an edge repeat a lookup later than the probes do, so with one slow server they wait longer than the page says.

@@ -3,6 +3,9 @@ package node
 import (
 	"context"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/relay"
@@ -20,9 +23,13 @@ func DescribeForEdges(folder *deploy.Folder) *relay.Cluster {
 	return c
 }
 
+// edgesShed names the metric whose sum over all servers is that over all edges. Each edge tells the servers in turn.
+const edgesShed = "keyferry_edges_shed_total"
+
 // serverBackend is backendOf, and also answers the operations that only edges may make.
 func serverBackend(folder *deploy.Folder, env *role.Env, router *route.Router, ready func() bool) gateway.Backend {
-	return withRoutes(folder, &relay.Guide{Log: env.Self.Log, Router: router, Ready: ready, TokenKeys: env.TokenKeys}, backendOf(folder, router))
+	shed := promauto.With(env.Metrics).NewCounter(prometheus.CounterOpts{Name: edgesShed, Help: "Lookups and updates that edges say they have refused for lack of capacity."})
+	return withRoutes(folder, &relay.Guide{Log: env.Self.Log, Router: router, Ready: ready, TokenKeys: env.TokenKeys, Shed: shed}, backendOf(folder, router))
 }
 
 // describingCluster lets a backend that serves no log describe the cluster to edges. The registrar and the shared lookup

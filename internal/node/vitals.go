@@ -75,6 +75,8 @@ func addTraffic(t *deploy.Traffic, name string, metric *dto.Metric) {
 		if hasLabel(metric, "code", string(api.Overloaded)) && (hasLabel(metric, "op", string(api.OpSearch)) || hasLabel(metric, "op", string(api.OpUpdate))) {
 			t.Shed += count
 		}
+	case edgesShed:
+		t.EdgesShed += uint64(metric.GetCounter().GetValue())
 	case route.Lookups:
 		t.Lookups += uint64(metric.GetCounter().GetValue())
 	case gateway.SentBytes:

@@ -126,7 +126,7 @@ func (r *Relay) askRoutes(ctx context.Context, url string, trust uint64) error {
 	if err != nil {
 		return fmt.Errorf("the edge's token: %w", err)
 	}
-	body, _ := json.Marshal(routesRequest{r.trusted().Revision}) // a number always encodes
+	body, _ := json.Marshal(routesRequest{r.trusted().Revision, r.untoldShed()}) // numbers always encode
 	asked := instant{r.Host.Uptime(), r.Host.Now()}
 	reply, err := r.Send(ctx, url, &api.Request{Op: api.OpRoutes, Body: body, Token: own}, pollLimit)
 	if rpc.Answered(err) {
@@ -146,6 +146,18 @@ func (r *Relay) askRoutes(ctx context.Context, url string, trust uint64) error {
 	}
 	r.token.Store(&own)
 	return r.takeUp(ctx, url, &routes, asked)
+}
+
+// untoldShed returns the refusals since it was last called. Those in a request that is lost stay untold, so none counts twice.
+func (r *Relay) untoldShed() uint64 {
+	if r.Shed == nil {
+		return 0
+	}
+	r.telling.Lock()
+	defer r.telling.Unlock()
+	before := r.shedTold
+	r.shedTold = r.Shed()
+	return r.shedTold - before
 }
 
 // takeUp learns what one server has said. The caller holds r.learning.

@@ -36,6 +36,8 @@ type Options struct {
 	Token func(context.Context) (string, error)
 	// Adopt is given each later revision before that is put in force, and may refuse it.
 	Adopt func(*Cluster) error
+	// Shed, if it is set, counts the lookups and updates that the edge has refused for lack of capacity. The servers are told, for `status`.
+	Shed func() uint64
 	// Region, if it is set, has the servers that are asked while they are well.
 	Region string
 	// Order should differ between edges, so that a popular label's lookups reach all its holders.
@@ -59,6 +61,9 @@ type Relay struct {
 	trust atomic.Uint64
 	// distrustAt is the uptime from which a view of an earlier trust serves no phone.
 	distrustAt atomic.Int64
+
+	telling  sync.Mutex
+	shedTold uint64
 
 	registrar registrar
 }

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
@@ -22,6 +24,8 @@ const RoutesFormat = "keyferry routes 1"
 type routesRequest struct {
 	// Revision is that of the Cluster which the edge has, or zero.
 	Revision uint64 `json:"revision"`
+	// Shed is what Options.Shed has gained since the edge's last request, to whichever server.
+	Shed uint64 `json:"shed,omitempty"`
 }
 
 // Routes is one server's answer to api.OpRoutes, as JSON.
@@ -114,6 +118,8 @@ type Guide struct {
 	TokenKeys *tokenkey.Latest
 	Router    *route.Router
 	Ready     func() bool
+	// Shed, if it is set, adds up the refusals that edges tell of.
+	Shed prometheus.Counter
 	// Revision is that of the server's files, and Cluster describes those.
 	Revision func() uint64
 	Cluster  func() *Cluster
@@ -127,6 +133,9 @@ func (g *Guide) Answer(ctx context.Context, request *api.Request, signer tokenke
 	var q routesRequest
 	if err := json.Unmarshal(request.Body, &q); err != nil {
 		return api.Reply{}, api.Errorf(api.Invalid, "malformed %s request", api.OpRoutes)
+	}
+	if g.Shed != nil {
+		g.Shed.Add(float64(q.Shed))
 	}
 	routes := Routes{Format: RoutesFormat, Log: g.Log, Placement: new(epoch.PlacementKey)[:]}
 	if g.Router != nil {

@@ -99,6 +99,8 @@ type Traffic struct {
 	Lookups uint64 `json:"lookups,omitempty"`
 	// Shed counts the refusals of searches and updates for lack of processors or memory.
 	Shed uint64 `json:"shed,omitempty"`
+	// EdgesShed counts the like refusals that edges have told it of. They may have been meant for any server, or made by one.
+	EdgesShed uint64 `json:"edges_shed,omitempty"`
 	// Updates counts the phones' writes that it took, and Questions the proofs that it made for monitoring.
 	// Both include those that another server passed on to it, and leave out those that it passed on.
 	Updates   uint64 `json:"updates,omitempty"`

@@ -13,6 +13,8 @@ import (
 type Phones struct {
 	Rates *Rates `json:"rates,omitempty"` // nil until a server has run for a few seconds
 	Room  *Room  `json:"room,omitempty"`
+	// EdgesShed is the part of Rates.Shed that edges have refused beyond all that the servers have.
+	EdgesShed float64 `json:"edges_shed,omitempty"`
 	// Waits and Slowest are nil unless the report has had NoteWaits.
 	Waits   *Waits   `json:"waits,omitempty"`
 	Slowest *Slowest `json:"slowest,omitempty"`
@@ -73,6 +75,8 @@ type Recent struct {
 	Stalled     float64 `json:"stalled"`
 	// Late is the part of its searches that took over lateInside by its own timers.
 	Late float64 `json:"late"`
+
+	edgesShed float64 // a second, of which edges have told this server
 }
 
 // lateInside is the time from which a server logs a lookup as slow.
@@ -86,9 +90,10 @@ func recentOf(u *deploy.Usage) *Recent {
 	was, is, seconds := &u.Earlier.Traffic, &u.Traffic, u.Earlier.Age.Seconds()
 	rate := func(before, now uint64) float64 { return float64(now-before) / seconds }
 	r := &Recent{
-		Rates:   Rates{rate(was.Lookups, is.Lookups), rate(was.Updates, is.Updates), rate(was.Shed, is.Shed)},
-		Busy:    min((u.CPUSeconds-u.Earlier.CPUSeconds)/seconds/float64(u.Cores), 1),
-		Stalled: min((u.StalledSeconds-u.Earlier.StalledSeconds)/seconds, 1),
+		Rates:     Rates{rate(was.Lookups, is.Lookups), rate(was.Updates, is.Updates), rate(was.Shed, is.Shed)},
+		Busy:      min((u.CPUSeconds-u.Earlier.CPUSeconds)/seconds/float64(u.Cores), 1),
+		Stalled:   min((u.StalledSeconds-u.Earlier.StalledSeconds)/seconds, 1),
+		edgesShed: rate(was.EdgesShed, is.EdgesShed),
 	}
 	if busy, idle := u.MachineCPUSeconds-u.Earlier.MachineCPUSeconds, u.MachineIdleSeconds+u.MachineDiskWaitSeconds-u.Earlier.MachineIdleSeconds-u.Earlier.MachineDiskWaitSeconds; busy > 0 {
 		r.MachineBusy = busy / (busy + idle)
@@ -105,11 +110,12 @@ func recentOf(u *deploy.Usage) *Recent {
 func (r *Report) noteLoad() {
 	nodes := r.byName()
 	r.Phones.Rates, r.Phones.Room = nil, nil
+	var edgesShed float64
 	for _, l := range r.Logs {
 		l.Rates = nil
 		for _, n := range r.Nodes {
 			if n.Log == l.Name && n.Recent != nil {
-				l.Rates = l.Rates.plus(&n.Recent.Rates)
+				l.Rates, edgesShed = l.Rates.plus(&n.Recent.Rates), edgesShed+n.Recent.edgesShed
 			}
 		}
 		r.Phones.Rates = r.Phones.Rates.plus(l.Rates)
@@ -122,6 +128,10 @@ func (r *Report) noteLoad() {
 				r.Phones.Room = &Room{1 / max(busy, 1.0/mostRoom), n.process(), busy, busy > n.Recent.Busy}
 			}
 		}
+	}
+	if rates := r.Phones.Rates; rates != nil { // an edge also counts the servers' refusals that it passes on
+		r.Phones.EdgesShed = max(edgesShed-rates.Shed, 0)
+		r.Phones.Rates = rates.plus(&Rates{Shed: r.Phones.EdgesShed})
 	}
 	if rates := r.Phones.Rates; rates == nil || rates.Lookups+rates.Updates < 1 { // no multiple of nothing means anything
 		r.Phones.Room = nil

@@ -131,6 +131,14 @@ func TestEachFaultHasItsCostAndItsRemedy(t *testing.T) {
 			},
 			harm: PhonesWait, want: []string{">b0 and b1 are overloaded", "at the edges"},
 		},
+		"edges refuse what no server does": {
+			spoil: func(s scene) { s.work("b", func(l *deploy.Load) { l.Traffic.EdgesShed = 550 }) },
+			harm:  PhonesFail, want: []string{"refuse 220 lookups and updates a second, which is 25% of all", "Refused a second</dt><dd>220<", "add edges"},
+		},
+		"edges pass on the servers' refusals": {
+			spoil: func(s scene) { s.work("b", func(l *deploy.Load) { l.Traffic.Shed, l.Traffic.EdgesShed = 100, 100 }) },
+			harm:  PhonesFail, want: []string{"Refused a second</dt><dd>40<"}, not: []string{"Edges are refusing"},
+		},
 		"servers wait for their disks": {
 			spoil: func(s scene) { s.work("b", func(l *deploy.Load) { l.Traffic.Waits = []uint64{800, 200, 0} }) },
 			harm:  PhonesWait, want: []string{"processor time to spare. Up to 20% of searches", "slow request"},

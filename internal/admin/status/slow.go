@@ -49,6 +49,14 @@ func (r *Report) noteSlowness() {
 	for _, entrance := range []bool{true, false} {
 		r.noteAlike(false, func(n *Node) string { return onlyIf(n.entrance == entrance, n.slowness()) }, r.explainSlowness)
 	}
+	if p := r.Phones; p.EdgesShed >= 1 && p.EdgesShed > mostShed*(p.Rates.Lookups+p.Rates.Updates) {
+		r.Troubles = append(r.Troubles, Trouble{
+			Text: "Edges are refusing requests by themselves, for lack of capacity.", Harm: PhonesFail,
+			Cost: fmt.Sprintf("They refuse %s lookups and updates a second, which is %.0f%% of all.", figure(p.EdgesShed), 100*p.EdgesShed/(p.Rates.Lookups+p.Rates.Updates+p.Rates.Shed)),
+			Remedy: "Mend any slow server first. If the edges' processors are full, add edges. Otherwise they are holding back what the servers have no time for, " +
+				"so add lookup servers or give them more cores. Each edge's keyferry_http_refusals_total shows which edges refuse.",
+		})
+	}
 	for _, url := range slices.Sorted(maps.Keys(r.slowURLs)) {
 		if !explained {
 			r.Troubles = append(r.Troubles, Trouble{

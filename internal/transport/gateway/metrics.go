@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	dto "github.com/prometheus/client_model/go"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/transport/admission"
@@ -66,6 +67,21 @@ func NewMeters(ops []api.Op, registerer prometheus.Registerer) *Meters {
 func (m *Meters) countRefusal(op api.Op, refusal *api.Error) *api.Error {
 	m.refused.WithLabelValues(string(op), string(refusal.Code)).Inc()
 	return refusal
+}
+
+// Shed counts the searches and updates that have been refused as overloaded, but for those of a mount with its own meters.
+func (g *Gateway) Shed() (total uint64) {
+	for op, metrics := range g.meters.byOp {
+		if counted := new(dto.Metric); IsShed(op, api.Overloaded) && metrics.overloaded.Write(counted) == nil {
+			total += uint64(counted.GetCounter().GetValue())
+		}
+	}
+	return total
+}
+
+// IsShed reports whether a refusal is of a lookup or an update, and for lack of capacity. Other work is meant to wait its turn.
+func IsShed(op api.Op, code api.Code) bool {
+	return code == api.Overloaded && (op == api.OpSearch || op == api.OpUpdate)
 }
 
 // metersOf returns what counts the requests for a mount, which may be nil.
