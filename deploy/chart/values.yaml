@@ -31,7 +31,8 @@ overrides: {}       # by node
 
 # The Services for phones: one for each log, one for the shared lookup servers, and one for the registrar.
 phones:
-  type: ClusterIP
+  type: ""    # ClusterIP, unless it is set
+  leadTo: {}  # by Service, one of lookups, shared, cells and replicas; otherwise the first of those that is ready
   port: 443
   annotations: {}
   # How long a stopping server goes on serving, so that the load balancer can notice.
@@ -39,7 +40,7 @@ phones:
 
 # Edges, which phones reach through the Service edges-phones. See docs/edge.md.
 edges:
-  replicas: 0
+  replicas: null    # none; to remove running edges, set 0
   secret: edge      # holds edge.json
   tlsSecret: ""     # of type kubernetes.io/tls; or else set cleartext, behind an ingress that ends TLS
   cleartext: false

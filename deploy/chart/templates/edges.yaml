@@ -1,4 +1,7 @@
 {{- with $edges := .Values.edges }}
+{{- if and (kindIs "invalid" .replicas) (lookup "apps/v1" "Deployment" $.Release.Namespace "edges") }}
+{{- fail "this would delete the edges: pass --reset-then-reuse-values to keep them, or set edges.replicas=0" }}
+{{- end }}
 {{- if .replicas }}
 {{- if eq (empty .tlsSecret) (not .cleartext) }}{{ fail "set either edges.tlsSecret, or edges.cleartext behind an ingress that ends TLS" }}{{ end }}
 {{- if not (regexMatch "^[0-9]+[MG]i$" (toString .memory)) }}{{ fail "write edges.memory as in 512Mi or 2Gi" }}{{ end }}

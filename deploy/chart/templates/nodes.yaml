@@ -1,5 +1,7 @@
 {{- if not .Values.nodes }}{{ fail "there are no nodes: pass the output of `keyferry kubernetes values` with --values" }}{{ end }}
+{{- $units := include "keyferry.units" . | fromJson }}
 {{- range $node := .Values.nodes }}
+{{- $unit := get $units (include "keyferry.unit" .) | default dict }}
 {{- $given := dict "memory" .memory }}
 {{- if .cores }}{{ $_ := set $given "cpu" .cores }}{{ end }}
 {{- $role := get $.Values.roles .role | default dict }}
@@ -39,6 +41,9 @@ spec:
   template:
     metadata:
       labels: {{- include "keyferry.labels" . | nindent 8 }}
+        {{- with $unit.rank }}
+        keyferry/rank: {{ quote . }}
+        {{- end }}
       annotations: {{ toJson $s.podAnnotations }}
     spec:
       automountServiceAccountToken: false
@@ -57,7 +62,7 @@ spec:
         fsGroupChangePolicy: OnRootMismatch
         seccompProfile: {type: RuntimeDefault}
         sysctls: [{name: net.ipv4.ip_unprivileged_port_start, value: "0"}]
-      {{- include "keyferry.placement" (dict "node" $node "Values" $.Values) | nindent 6 }}
+      {{- include "keyferry.placement" (dict "node" $node "unit" $unit "Values" $.Values) | nindent 6 }}
       initContainers:
         - name: prepare-volume
           {{- include "keyferry.container" $ | nindent 10 }}

@@ -29,6 +29,8 @@ type Node struct {
 	Log   string      `json:"log,omitempty"`
 	Cell  string      `json:"cell,omitempty"`
 	Votes bool        `json:"votes,omitempty"` // its cell does
+	// Lookups says that its cell is a lookup cell.
+	Lookups bool `json:"lookups,omitempty"`
 	// Ports has "peers", "metrics", and "phones" if the node serves them.
 	Ports map[string]int `json:"ports"`
 	// Memory is the container's limit, as a Kubernetes quantity.
@@ -85,7 +87,7 @@ func describe(f *deploy.Folder, n *layout.Node) (d Node, err error) {
 	if n.Role == layout.Replica {
 		for _, cell := range f.Layout().Log(n.Log).Cells {
 			if slices.Contains(layout.Names(cell.Replicas), n.Name) {
-				d.Cell, d.Votes = cell.Name, cell.Upstream == ""
+				d.Cell, d.Votes, d.Lookups = cell.Name, cell.Upstream == "", cell.Lookups
 			}
 		}
 	}
