@@ -132,6 +132,11 @@ func (a *app) redeploy(advice string, change func() error) error {
 	if len(removed) > 0 {
 		text += "\nThese bundles are of removed nodes, and still hold keys. Stop the nodes and delete them: " + strings.Join(removed, ", ") + "."
 	}
+	for _, name := range nodes {
+		if err := deploy.CheckWebFile(deploy.Bundle(f.Dir, name)); err != nil {
+			fmt.Fprintf(a.log, "keyferry: %v. Renew or delete that file before you copy its folder.\n", err)
+		}
+	}
 	missing, err := checklist(f)
 	if err != nil {
 		return err

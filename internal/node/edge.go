@@ -23,6 +23,7 @@ import (
 	"keyferry.example/keyferry/edge"
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/platform/pki"
 	"keyferry.example/keyferry/internal/transport/sideport"
 	"keyferry.example/keyferry/internal/transport/token"
 )
@@ -118,6 +119,9 @@ func (p *edgeProcess) readCertificate() error {
 		return fmt.Errorf("put the certificate for phones and its key in %s, or give --certificate, or --cleartext behind a proxy", path)
 	} else if err != nil {
 		return fmt.Errorf("the certificate %s: %w", path, err)
+	}
+	if err := pki.CheckRenewal(p.certificate.Load(), &certificate); err != nil {
+		return fmt.Errorf("the certificate %s %w: replace the file before this edge restarts", path, err)
 	}
 	p.certificate.Store(&certificate)
 	return nil

@@ -137,6 +137,18 @@ func readWebCertificate(dir string, own *pki.Credentials) (*tls.Certificate, err
 	return &certificate, err
 }
 
+// keepValidWeb goes on showing phones a valid certificate if the one in webFile is not valid, and then says so.
+func (c *config) keepValidWeb(now *config) error {
+	err := pki.CheckRenewal(now.web, c.web)
+	if err == nil {
+		return nil
+	}
+	if c.web = now.web; now.web == &now.credentials.Certificate {
+		c.web = &c.credentials.Certificate
+	}
+	return fmt.Errorf("%s %w, so phones are still shown the earlier certificate: replace the file before this node restarts", webFile, err)
+}
+
 func (c *config) sameAs(o *config) bool {
 	sameChain := func(a, b *tls.Certificate) bool { return slices.EqualFunc(a.Certificate, b.Certificate, bytes.Equal) }
 	return bytes.Equal(c.manifestText, o.manifestText) && bytes.Equal(c.authorities, o.authorities) && reflect.DeepEqual(c.keys, o.keys) && c.tickets == o.tickets &&

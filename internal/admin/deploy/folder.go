@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"crypto/ed25519"
 	"crypto/tls"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"sync"
@@ -110,8 +112,12 @@ func (f *Folder) takeUp() (changed bool, _ error) {
 		// A node that has acted on a revision must not wake from a crash with the keys of the one before, or with none.
 		err = Flush(filepath.Join(f.Dir, configDir))
 	}
-	if err != nil || next.sameAs(now) {
+	if err != nil {
 		return false, err
+	}
+	stale := next.keepValidWeb(now) // which holds up nothing else in the revision
+	if next.sameAs(now) {
+		return false, stale
 	}
 	f.config.Store(next)
 	for _, before := range now.Layout.Nodes() {
@@ -119,7 +125,7 @@ func (f *Folder) takeUp() (changed bool, _ error) {
 			f.net.Forget(before.Name)
 		}
 	}
-	return true, nil
+	return true, stale
 }
 
 // Trouble says why the last Reload failed, or is empty.
@@ -157,6 +163,19 @@ func (f *Folder) Credentials() *pki.Credentials { return f.config.Load().credent
 
 // WebCertificate returns the certificate that a node shows to phones.
 func (f *Folder) WebCertificate() *tls.Certificate { return f.config.Load().web }
+
+// CheckWebFile says why phones would refuse the config/web.pem of a node's bundle. It is nil if there is no such file.
+func CheckWebFile(bundle string) error {
+	path := filepath.Join(bundle, webFile)
+	certificate, err := tls.LoadX509KeyPair(path, path)
+	if err == nil {
+		err = pki.CheckDates(&certificate)
+	}
+	if err == nil || errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return fmt.Errorf("%s: %w", path, err)
+}
 
 // Keys returns those of its log's keys that a node's role needs.
 func (f *Folder) Keys() LogKeys { return f.config.Load().keys.LogKeys }

@@ -38,6 +38,9 @@ func newSecret(name string, files map[string][]byte) Secret {
 func Secrets(f *deploy.Folder, nodes []*layout.Node) (*List, error) {
 	list := &List{APIVersion: "v1", Kind: "List"}
 	for _, n := range nodes {
+		if err := deploy.CheckWebFile(deploy.Bundle(f.Dir, n.Name)); err != nil {
+			return nil, fmt.Errorf("%w: renew or delete that file", err)
+		}
 		files, err := configFiles(f, n)
 		if err != nil {
 			return nil, fmt.Errorf("%w: run `keyferry init` to write the bundles again", err)
