@@ -81,7 +81,7 @@ Exit codes: 0 done, 1 error, 2 usage, 3 refused for now, 4 the log misbehaved.`,
 			a.historyCommand(), a.eraseCommand(), a.heardFlag(a.erasuresCommand()), a.heardFlag(a.backupCommand()), a.tokenCommand(),
 		}},
 		{"As the account service", []*cobra.Command{a.publishCommand(), a.publisherCommand(), a.diffCommand()}},
-		{"Deploying", []*cobra.Command{a.heardFlag(a.initCommand()), a.kubernetesCommand(), a.nodeCommand(), a.edgeCommand(), a.signerCommand(), a.heardFlag(a.lookupServersCommand()), a.witnessCommand(), a.auditorCommand(), a.heardFlag(a.rotateCommand()), a.fsckCommand(), a.heardFlag(a.reseedCommand()), a.heardFlag(a.recoverCommand()), a.noticeCommand(), a.heardFlag(a.vouchCommand())}},
+		{"Deploying", []*cobra.Command{a.planCommand(), a.heardFlag(a.initCommand()), a.kubernetesCommand(), a.nodeCommand(), a.edgeCommand(), a.signerCommand(), a.heardFlag(a.lookupServersCommand()), a.witnessCommand(), a.auditorCommand(), a.heardFlag(a.rotateCommand()), a.fsckCommand(), a.heardFlag(a.reseedCommand()), a.heardFlag(a.recoverCommand()), a.noticeCommand(), a.heardFlag(a.vouchCommand())}},
 	} {
 		root.AddGroup(&cobra.Group{ID: g.title, Title: g.title + ":"})
 		for _, cmd := range g.commands {

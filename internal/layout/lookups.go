@@ -39,12 +39,15 @@ func (l *Log) LookupHolders() [][]*Node {
 	return holders
 }
 
+// RecordCopies returns how many of a region's lookup servers hold each record.
+func RecordCopies(servers int) int { return min(max(leastCopies, servers/mostShares), servers) }
+
 // shareOut is rendezvous hashing with bounded loads. The shares are even, a new server moves few
 // partitions from one old server to another, and each server shares its own with all the others,
 // so that they divide its load when it dies.
 func shareOut(partitions int, nodes []*Node) [][]*Node {
 	servers := len(nodes)
-	copies := min(max(leastCopies, servers/mostShares), servers)
+	copies := RecordCopies(servers)
 	holders := make([][]*Node, partitions)
 	loads := make([]int, servers)
 	for p := range holders {

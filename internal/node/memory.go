@@ -55,6 +55,11 @@ func (p memoryPlan) mostLookupHeap(shares int64) int64 {
 	return shares*log.MostHeap() + p.gateway() + p.tokens() + p.collectorsRoom()
 }
 
+// MostLookupHeap is what a lookup server with some setting of memory reports as the bound of its heap, if it serves one log or is shared by two.
+func MostLookupHeap(memory int64, logs int) int64 {
+	return memoryPlan{Memory: memory}.mostLookupHeap(int64(logs))
+}
+
 // memoryShares returns into how many equal parts a lookup server divides that budget. A shared server keeps
 // a part for a second log from the start, so that adding the successor takes nothing from the running log.
 func memoryShares(cluster *layout.Cluster, server string) int64 {

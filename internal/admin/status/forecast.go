@@ -18,6 +18,7 @@ const (
 	copyBytes      = 475     // beside the value, for a label's only version
 	tombstoneBytes = 500     // with its value
 	recordBytes    = 450     // on a lookup server's disk, beside the value
+	earlierBytes   = 142     // the same for an earlier version
 	deadAllowance  = 9.0 / 8 // files hold dead bytes until they are merged
 )
 

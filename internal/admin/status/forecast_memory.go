@@ -78,6 +78,18 @@ func holdingOf(log *layout.Log, server *layout.Node, said *Node, record int64) (
 	return holding{}, false
 }
 
+// addFiles counts what searches read of one log, once some further labels have each added a leaf and a record of some bytes.
+func (m *Memory) addFiles(held holding, labels, record int64, mirrorInMemory bool) {
+	inShare := func(bytes int64) int64 { return int64(float64(bytes) * held.recordShare) }
+	leaves, leavesNow := (held.leaves+int64(float64(labels)*held.leafShare))*cachedLeafBytes, held.leaves*cachedLeafBytes
+	m.lacksNow += leavesNow + held.recordBytes
+	if mirrorInMemory {
+		m.Mirror, leaves, leavesNow = m.Mirror+leaves-inShare(leaves), inShare(leaves), inShare(leavesNow)
+	}
+	m.Files += leaves + held.recordBytes + inShare(labels*record)
+	m.filesNow += leavesNow + held.recordBytes
+}
+
 // addMemory gives each server of a log's read tier its share of a leaf and of a record of some bytes, for every label that moves.
 // It passes over a server of 0.6.1, which does not say what it has.
 func (f *Forecast) addMemory(r *Report, log *layout.Log, record int64, limit uint64) {
@@ -98,15 +110,8 @@ func (f *Forecast) addMemory(r *Report, log *layout.Log, record int64, limit uin
 			})
 		}
 		m := &f.Memory[i]
-		inShare := func(bytes int64) int64 { return int64(float64(bytes) * held.recordShare) }
-		leaves, leavesNow := (held.leaves+int64(labels*held.leafShare))*cachedLeafBytes, held.leaves*cachedLeafBytes
-		m.lacksNow += leavesNow + held.recordBytes
-		if usage.MirrorInMemory {
-			m.Mirror, leaves, leavesNow = m.Mirror+leaves-inShare(leaves), inShare(leaves), inShare(leavesNow)
-		}
-		m.Files += leaves + held.recordBytes + inShare(int64(labels)*record)
+		m.addFiles(held, int64(labels), record, usage.MirrorInMemory)
 		m.Heap = min(m.Heap+int64(labels)*freshLabelBytes, max(usage.MostHeap, usage.Heap))
-		m.filesNow += leavesNow + held.recordBytes
 		m.pace += float64(usage.Traffic.Searches) / max(r.Time.Sub(usage.Started).Seconds(), 1)
 	}
 }

@@ -232,3 +232,6 @@ func movedPercent(p *operator.Progress) float64 {
 	}
 	return 100 * float64(p.Moved) / float64(max(p.Total, 1))
 }
+
+// Count writes a whole number that is not negative, with commas.
+func Count[N int | int64](n N) string { return count(n) }
