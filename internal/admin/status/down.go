@@ -46,7 +46,7 @@ func (r *Report) howToStart(nodes []*Node) string {
 // costOfLosing says what phones lack without some nodes of one role, in the log that is worst off.
 func (r *Report) costOfLosing(nodes []*Node) (worst Harm, cost string) {
 	if nodes[0].Log == "" {
-		return PhonesServed, "Lookups and updates go on. Phones cannot report that they have closed a log, and try again later."
+		return PhonesServed, "No lookup or update needs it. Phones cannot report that they have closed a log, and try again later."
 	}
 	var stopsMove string
 	for i, n := range nodes {
@@ -97,7 +97,7 @@ func (r *Report) costInLog(l *Log, of *layout.Log, role layout.Role) (Harm, stri
 			cost += fmt.Sprintf(" It took over from %s, and updates waited a few seconds for that election.", former.Name)
 		}
 	}
-	return PhonesServed, cost + onlyIf(last, either(role == layout.Lookup, " Losing another would slow some lookups.", " Losing another could stop updates, so restart none."))
+	return PhonesServed, cost + onlyIf(last, either(role == layout.Lookup, " Losing another would slow some lookups.", " Losing another could stop updates, so stop no other."))
 }
 
 var plurals = map[layout.Role]string{layout.Sequencer: "sequencers", layout.Replica: "replicas", layout.Lookup: "lookup servers", layout.Witness: "witnesses"}

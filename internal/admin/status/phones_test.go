@@ -110,6 +110,10 @@ func TestEachFaultHasItsCostAndItsRemedy(t *testing.T) {
 		want, not []string
 	}{
 		"a known load": {spoil: func(scene) {}, want: []string{"nodes are ready", "Lookups a second</dt><dd>600<", "Updates a second</dt><dd>60<", "about 5.0×", "a0 is 20% busy", "start --percent 1 --dir D"}},
+		"a shared server is one node": {
+			spoil: func(s scene) { s.each("sabc", func(n *Node) { n.Server = "one" }) },
+			want:  []string{"All 1 nodes"},
+		},
 		"a busy machine": {
 			spoil: func(s scene) { s.work("b", func(l *deploy.Load) { l.MachineCPUSeconds, l.MachineIdleSeconds = 8, 2 }) },
 			want:  []string{"about 1.2×", "the machine of b0 is 80% busy"},
@@ -178,10 +182,11 @@ func TestEachFaultHasItsCostAndItsRemedy(t *testing.T) {
 				before := &Report{Time: time.Unix(60, 0), Logs: []*Log{new(*s.log)}}
 				s.log.Move = nil
 				s.each("sabc", func(n *Node) { kill(s, n.Name) })
+				s.Nodes = append(s.Nodes, &Node{Name: "registrar", Role: layout.Registrar, State: "down"})
 				s.remember(before)
 				s.remember(&Report{Logs: []*Log{new(*s.log)}})
 			},
-			harm: PhonesFail, want: []string{"None of its nodes answers", "Last seen at 00:01:00 UTC", "of 1,000 (10.0%)"}, not: []string{"about 1m0s"},
+			harm: PhonesFail, want: []string{"log is down. On the", "None of its nodes answers", "Last seen at 00:01:00 UTC", "of 1,000 (10.0%)"}, not: []string{"about 1m0s", "Phones are served"},
 		},
 		"a disk fills quickly": {
 			spoil: func(s scene) { s.each("c", func(n *Node) { n.Usage.DiskDays = new(2.0 / 24) }) },

@@ -266,7 +266,8 @@ func (r *Report) troublesOf(l *Log, of *layout.Log, nodes map[string]*Node) (tro
 	const largerLog = "Move to a log with more partition_bits, as docs/runbook.md describes."
 	switch {
 	case l.Outage != "":
-		add(PhonesFail, sentence(l.Failing+" are refused, for the accounts in this log"), r.outageRemedy(l), "On the %s log, %s fail: %s.%s", l.Name, l.Failing, l.Outage,
+		add(PhonesFail, sentence(l.Failing+" are refused, for the accounts in this log"), r.outageRemedy(l), "%sOn the %s log, %s fail: %s.%s",
+			onlyIf(l.allDown, "The whole "+l.Name+" log is down. "), l.Name, l.Failing, l.Outage,
 			onlyIf(l.Failing == onlyUpdates && l.Leader == "", " Lookups will fail too when the servers' leases end.")+onlyIf(l.allDown, " None of its nodes answers."))
 	case l.Full:
 		add(PhonesFail, "No update is saved. Lookups go on.", largerLog, "The %s log is full, so updates fail.", l.Name)

@@ -108,11 +108,7 @@ func newView(cluster *layout.Cluster, r *Report, history []sample, retirements [
 		}
 		v.Logs = append(v.Logs, lv)
 	}
-	for _, n := range r.Nodes {
-		if !retired[n.Log] {
-			v.Nodes++
-		}
-	}
+	v.Nodes = len(processes(slices.DeleteFunc(slices.Clone(r.Nodes), func(n *Node) bool { return retired[n.Log] })))
 	if r.outdated == "" {
 		worstFirst(v.Troubles)
 	}
