@@ -1,18 +1,20 @@
 package plan
 
 // Each figure here was measured, and stands once with its source in the journal. Processor time is in seconds of one core,
-// with the kernel's and the test network's part, and includes the monitoring and syncs that the fleet sends with its lookups.
+// with the kernel's and the test network's part.
 const (
-	// A lookup on lookup servers (where-the-time-goes.md).
+	// A lookup on lookup servers, with the monitoring and syncs that the fleet sends beside it (where-the-time-goes.md).
 	mirrorLookup = 257e-6
 	// The same in a move, on the old log's own servers (a-clean-run-at-full-size.md, run 1), and on shared ones (mirror-against-trails.md).
 	oldLogLookup, sharedLookup = 310e-6, 350e-6
 	// A new leaf, on every lookup server: 1.4 cores for the two leaves of each of 35,000 moved labels (a-lookup-servers-memory.md).
 	mirrorLeaf = 20e-6
 
-	// A lookup on replicas: 23.5 cores for 22,000 lookups and their updates, and 3 more for the monitoring that they refused (an-eighth-with-trails.md).
-	trailsLookup = 1150e-6
-	// How much dearer a move makes that: 27.8 cores against 19.1 (mirror-against-trails.md).
+	// A lookup on replicas: 23.5 cores for 22,000 lookups and their updates (an-eighth-with-trails.md).
+	trailsLookup = 1020e-6
+	// An account's monitoring there, in each second. This is a floor: 9.5 cores did not keep up with 5 million accounts (sizing-a-cluster.md).
+	trailsMonitoring = 9.5 / 5e6
+	// How much dearer a move makes both: 27.8 cores against 19.1 (mirror-against-trails.md).
 	trailsInMove = 1.5
 	// What replicas cache of each leaf, all cells together (stripes.md).
 	stripedLeafBytes = 100

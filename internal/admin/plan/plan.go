@@ -169,11 +169,11 @@ func (l Load) replicas(answer bool) Tier {
 	busy := votersUpdate*l.Updates + votersMove*l.moveRate()
 	setting := int64(float64(len(logs)) * voterHeapPart * float64(l.Memory))
 	if answer {
-		lookup := trailsLookup
+		reads := trailsLookup*l.Lookups + trailsMonitoring*float64(l.Accounts)
 		if l.Move {
-			lookup *= trailsInMove
+			reads *= trailsInMove
 		}
-		busy += lookup * l.Lookups
+		busy += reads
 		setting = min(int64(l.Cores)*trailsHeapPerCore, int64(trailsHeapPart*float64(l.Memory)))
 	}
 	return l.fewest(Tier{Role: Replicas, Setting: setting}, cells, cells*partitions, l.Memory, func(replicas int) need {

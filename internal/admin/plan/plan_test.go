@@ -54,7 +54,7 @@ func TestPlansAreAboutTheLayoutsThatRan(t *testing.T) {
 		{"268", 200e6, 8, true, NewLookups, func(s *site.Spec) int { return coresOf(s.New.Lookups) }, 1, 1.25},
 		{"268", 200e6, 8, true, Replicas, replicas, 0.75, 1},                            // they were half idle
 		{"200", 200e6, 8, true, LookupServers, func(*site.Spec) int { return 1 }, 0, 0}, // shared servers ran out of memory
-		{"grown-eighth", 2e9, 2, false, Replicas, replicas, 1.33, 1.75},                 // they needed about a third more
+		{"grown-eighth", 2e9, 2, false, Replicas, replicas, 1.5, 2.25},                  // they did not carry even half of the lookups beside the monitoring
 		{"grown-eighth", 2e9, 2, false, LookupServers, replicas, 0, 0},
 	} {
 		spec, err := site.ReadSpec("../../../deploy/fleet/" + c.spec + ".toml")

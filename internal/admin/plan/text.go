@@ -40,7 +40,7 @@ func (p *Plan) String() string {
 		fmt.Fprintf(out, "\nThis plan is an extrapolation. It goes beyond the largest run of its kind in having:\n  %s\n", strings.Join(p.Extrapolated, "\n  "))
 	}
 	if !p.Mirror {
-		fmt.Fprintln(out, "\nThe replicas' cost comes from a run that had too few of them. No run has confirmed that this many are enough.")
+		fmt.Fprintln(out, "\nTake the replicas' cores as a lower bound. Their cost comes from runs that had too few, and in which monitoring never kept up.")
 	}
 	fmt.Fprintln(out, "\nEvery plan is an estimate, so try it under your own load. See \"Sizing\" in docs/performance.md.")
 	return out.String()
