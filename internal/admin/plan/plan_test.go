@@ -149,18 +149,18 @@ func TestAPlanSaysWhereItExtrapolates(t *testing.T) {
 
 func TestNonsenseIsRefused(t *testing.T) {
 	for want, change := range map[string]func(*Load){
-		"accounts must":     func(l *Load) { l.Accounts = 0 },
-		"lookups a second":  func(l *Load) { l.Lookups = math.NaN() },
-		"updates a second":  func(l *Load) { l.Updates = math.Inf(1) },
-		"the age":           func(l *Load) { l.Age = -day },
-		"as many as":        func(l *Load) { l.Versions = 5 },
-		"a value":           func(l *Load) { l.ValueBytes = 65_537 },
-		"cores":             func(l *Load) { l.Cores = 0 },
-		"of memory":         func(l *Load) { l.Memory = 1 << 20 },
-		"of disk":           func(l *Load) { l.Disk = 0 },
-		"none holds over":   func(l *Load) { l.Age *= 50 },
-		"would lack disk":   func(l *Load) { l.Disk = 20 << 30 },
-		"would lack proces": func(l *Load) { l.Lookups = 1e9 },
+		"accounts must":    func(l *Load) { l.Accounts = 0 },
+		"lookups a second": func(l *Load) { l.Lookups = math.NaN() },
+		"updates a second": func(l *Load) { l.Updates = math.Inf(1) },
+		"the age":          func(l *Load) { l.Age = -day },
+		"as many as":       func(l *Load) { l.Versions = 5 },
+		"a value":          func(l *Load) { l.ValueBytes = 65_537 },
+		"cores":            func(l *Load) { l.Cores = 0 },
+		"of memory":        func(l *Load) { l.Memory = 1 << 20 },
+		"of disk":          func(l *Load) { l.Disk = 0 },
+		"none holds over":  func(l *Load) { l.Age *= 50 },
+		"would lack disk":  func(l *Load) { l.Disk = 20 << 30 },
+		"lack processors":  func(l *Load) { l.Lookups = 1e9 },
 	} {
 		l := customer(1, 0, 8, false)
 		change(&l)
