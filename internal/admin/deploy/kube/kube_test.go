@@ -15,6 +15,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/platform/pki/pkitest"
 	"keyferry.example/keyferry/internal/sequencer"
 	"keyferry.example/keyferry/internal/signer/signertest"
 )
@@ -127,6 +128,13 @@ func TestEachSecretHasOnlyItsNodesConfig(t *testing.T) {
 	_ = os.RemoveAll(deploy.Bundle(f.Dir, "registrar"))
 	_, err := kube.Secrets(f, nodes)
 	wantRefusal(t, err, "keyferry init")
+}
+
+func TestNoSecretCarriesAnExpiredWebCertificate(t *testing.T) {
+	f := initialise(t, local.Shape{Logs: 1})
+	pkitest.SaveWeb(t, filepath.Join(deploy.Bundle(f.Dir, "old-a-1"), "config", "web.pem"), time.Now().Add(-2*time.Hour), time.Hour)
+	_, err := kube.Secrets(f, f.Layout().Nodes())
+	wantRefusal(t, err, "web.pem: expired on")
 }
 
 func TestAPermitIsIssuedOnce(t *testing.T) {
