@@ -55,6 +55,9 @@ func (c *Cell) stripe() epoch.Stripe {
 // Half of a stripe's keys go on through the other cells in one direction and half in the other, so a dead keeper's share is divided.
 func (s *Scatter) shareStripes(cells []*layout.Cell, bits epoch.Bits, pieces []int, tried []string, avoid func(*layout.Node) bool) (shares []rpc.Share) {
 	n := s.stripe.Count
+	if n > len(cells) { // some have left the layout since the job began
+		return s.share(cells, pieces, tried, avoid)
+	}
 	var halves [2 * MostSharingCells][]int
 	for _, piece := range pieces {
 		half := bits.StripeOf(s.key(piece), 2*n)
