@@ -19,7 +19,6 @@ const howToOverride = "wait, or give `keyferry receipt record` --override REASON
 
 // brake refuses a draft of a receipt that comes too soon or counts too few devices, or else adds the operator's override to it.
 func (d *retirement) brake(ctx context.Context, draft *receipt.Receipt) error {
-	draft.Override = nil // the registrar is not trusted
 	if d.Trial && d.Override == "" {
 		return nil
 	}

@@ -1,12 +1,17 @@
 package retire_test
 
 import (
+	"bytes"
+	"context"
+	"encoding/json"
 	"errors"
 	"os"
 	"testing"
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt/receipt"
 )
 
@@ -85,4 +90,37 @@ func TestAReceiptFromBeforeTheBrakeWaitsOnlyForTheWindow(t *testing.T) {
 	c.refused(c.Retire(c.ctx, "old", t.TempDir()), api.Unfinished, "window")
 	c.logs["new"].Commit(time.Hour)
 	c.must(c.Retire(c.ctx, "old", t.TempDir()))
+}
+
+// redrafting is a registrar that changes its drafts.
+type redrafting struct {
+	rpc.Network
+	change func(*receipt.Receipt)
+}
+
+func (n redrafting) Call(ctx context.Context, node, method string, request []byte, limit time.Duration) ([]byte, error) {
+	answer, err := n.Network.Call(ctx, node, method, request, limit)
+	var encoded []byte
+	if err != nil || method != protocol.Draft.Name || json.Unmarshal(answer, &encoded) != nil {
+		return answer, err
+	}
+	draft, err := receipt.Parse(encoded)
+	if err != nil || draft.Override != nil { // that one is recorded
+		return answer, err
+	}
+	n.change(draft)
+	return json.Marshal(draft.Encode())
+}
+
+// No reader checks the final head's signature in a receipt, and an override shares its field.
+func TestARegistrarCanPutNothingBesideTheFinalHead(t *testing.T) {
+	for name, signature := range map[string][]byte{"words": []byte("the registrar's own words"), "no room for an override": make([]byte, 65500)} {
+		t.Run(name, func(t *testing.T) {
+			c := braked(t, 1)
+			c.Override, c.Net = "the disks are failing", redrafting{c.Net, func(r *receipt.Receipt) { r.Final.Signature = signature }}
+			if r := c.receiptAsPublished(); !bytes.Equal(r.Final.Signature, c.logs["old"].Head().Signature) {
+				t.Errorf("the receipt has %q for the log's signature", r.Final.Signature)
+			}
+		})
+	}
 }

@@ -75,6 +75,11 @@ func (d *retirement) receipt(ctx context.Context) (*receipt.Receipt, error) {
 	if err != nil {
 		return nil, err
 	}
+	// The registrar is not trusted, and accept takes a head by its size and root.
+	r.Override = nil
+	if r.Final, err = chain.ParseFinal(d.records[chain.TopicFinal]); err != nil {
+		return nil, err
+	}
 	return r, d.brake(ctx, r)
 }
 
