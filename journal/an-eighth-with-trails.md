@@ -68,15 +68,16 @@ From that we estimated that this load needs about a third more than these machin
 
 We ran 40a4e062 on the same files at 12,500 lookups a second, with the usual updates and monitoring, expecting to find a rate that holds 60 ms. There was no violation.
 
-| From | Lookups answered a second | Their median wait, ms | Calls of `Monitor` finished a second, of 159 | Busy cores, of 30 |
-| --- | ---: | ---: | ---: | ---: |
-| 0 s | 11,810 | 33 | 10 | 22.1 |
-| 120 s | 12,227 | 25 | 72 | 22.7 |
-| 240 s, outside the loss of a machine | 12,347 | 31 | 154 | 23.6 |
+| From | Lookups answered a second | Their median wait, ms | Busy cores, of 30 |
+| --- | ---: | ---: | ---: |
+| 0 s | 11,810 | 33 | 22.1 |
+| 120 s | 12,227 | 25 | 22.7 |
+| 240 s, outside the loss of a machine | 12,347 | 31 | 23.6 |
 
-Monitoring took all the time that the lookups gave up, and over 1% of them were still refused. The replicas answered 2.6 million questions for under 25,000 calls that finished, so some of that was wasted on calls that failed later.
-By the busy cores, a call costs tens of milliseconds, where we had guessed 20. Its device has missed six versions on average and up to 1,500, and each needs paths that no cache has.
-**So no rate of lookups has been shown to hold 60 ms in a grown log,** and monitoring is as large a cost there as lookups. We did not run the whole grown log, since its eighth had failed.
+Monitoring took all the time that the lookups gave up, and over 1% of them were still refused. The replicas answered 2.6 million of its questions, and yet at most one call a second finished in the last half of the run.
+The report's stages show more, but they count a call when it was scheduled, and those finished once the load had ended. So about 60 ms for each call was not enough, where we had guessed 20, though a backlog that wastes its work may explain that.
+A device has missed six versions on average and up to 1,500, and each needs paths that no cache has.
+**So no rate of lookups has been shown to hold 60 ms in a grown log,** and monitoring may cost as much there as lookups. We did not run the whole grown log, since its eighth had failed.
 
 ## Refusing misses first
 
