@@ -113,8 +113,12 @@ func (s *sequencer) fitFollowers(ctx context.Context) map[string]bool {
 // fitHeirs names the followers that say that they are fit to lead. It names none until the log is warm, or while
 // this leader holds the operator's word, since an heir would lack those.
 func (s *sequencer) fitHeirs(ctx context.Context) []string {
-	if l, now := s.leading.Load(), s.machine.view(); l == nil || !now.warm || l.clearance.vouchedFor(now) {
+	l, now := s.leading.Load(), s.machine.view()
+	if l == nil || !now.warm || l.clearance.vouchedFor(now) {
 		return nil
+	}
+	if own := s.signerState(now); own != nil && own.Trouble == "" { // an heir with a slow signer would hand the lead back
+		return s.betterSigners(ctx, own)
 	}
 	fit := s.fitFollowers(ctx)
 	return slices.DeleteFunc(layout.Names(s.peers()), func(name string) bool { return !fit[name] })

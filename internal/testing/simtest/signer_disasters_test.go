@@ -170,3 +170,29 @@ func TestSequencersThatGoBackToBeforeASignatureHalt(t *testing.T) {
 	}
 	c.expectHalt()
 }
+
+// A slow signer and a lack of processor time each make a leader hand over. They must not send the lead back and forth.
+func TestAStarvedLeaderHandsOverOnlyToASignerAsGoodAsItsOwn(t *testing.T) {
+	for name, test := range map[string]struct {
+		slow      int // sequencers with a slow signer, of which the leader is the last
+		elections uint64
+	}{"one is slow": {1, 1}, "both followers are slow": {2, 0}, "all are slow": {3, 1}} {
+		t.Run(name, func(t *testing.T) {
+			eachSeed(t, func(t *testing.T, seed uint64) {
+				s := servedLog
+				s.signers = true
+				c := start(t, seed, s)
+				leader, sequencers := c.leader("old"), c.machines(c.Layout.Log("old").Sequencers)
+				for i := range test.slow {
+					c.signers.ailments[sequencers[(slices.Index(sequencers, leader)+1+i)%3].Name] = ailments["slow"]
+				}
+				c.Sleep(5 * time.Second)
+				term, signed, feed := c.term("old"), c.oracle.last["old"], c.starve(leader)
+				c.Sleep(time.Minute)
+				if feed(); c.term("old")-term != test.elections || c.oracle.last["old"]-signed < 10 {
+					t.Errorf("there were %d elections and %d heads", c.term("old")-term, c.oracle.last["old"]-signed)
+				}
+			})
+		})
+	}
+}
