@@ -121,6 +121,9 @@ func TestOneVotersRestartHoldsAMoveUpForNoLease(t *testing.T) {
 func TestTheLeaderSaysWhenAMoveWaitsForLeasesAfterRestarts(t *testing.T) {
 	for _, restarted := range [][]string{{"old-a-1", "old-b-1"}, {"old-seq-1", "old-seq-2"}} {
 		c, _ := movingAtFive(t, 1, 1, 1)
+		if c.leader("old").Name == "old-seq-3" && restarted[1] == "old-seq-2" { // a leader that runs on has nothing to wait for
+			restarted[1] = "old-seq-3"
+		}
 		waits := func() bool { return status(c, protocol.SequencerStatus, c.leader("old").Name).Clearing.AwaitsLeases }
 		before := waits()
 		restartAll(c.machinesCalled(restarted))
