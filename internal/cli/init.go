@@ -33,7 +33,7 @@ A retired log's archive must also verify at the URL where phones read it.`,
 			if err := makeAbsolute(&o.SignerAt); err != nil {
 				return err
 			}
-			if o.NodesDown, o.NeedWitnesses = a.nodesDown, !trial; dry {
+			if o.Context, o.NodesDown, o.NeedWitnesses = cmd.Context(), a.nodesDown, !trial; dry {
 				return a.previewInit(spec, o)
 			}
 			advice := `Copy each folder under %[1]s/nodes to its machine, and run "keyferry node --dir FOLDER" there.

@@ -11,7 +11,7 @@ import (
 // addThirdLog lets the log that a recovery has filled move on.
 func (d *recoveryDrill) addThirdLog() {
 	d.each("registrar", func(c *local.Cluster, _ string) error {
-		d.must(c.AddLog())
+		d.must(c.AddLog(d.Context()))
 		return c.Change(func(spec *deploy.Spec) { spec.Logs[1].Movers = []*deploy.NodeSpec{{Name: "new-mover-1"}} })
 	})
 	d.run(0, "up")

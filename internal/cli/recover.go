@@ -110,7 +110,7 @@ func (r *recovering) path(name string) string {
 
 func (r *recovering) run(ctx context.Context, f *deploy.Folder, _ []string) error {
 	r.folder = f
-	job, err := r.parse()
+	job, err := r.parse(ctx)
 	if err := cmp.Or(err, deploy.CheckRecoveryKeys(f.Dir)); err != nil {
 		return err
 	}
@@ -213,7 +213,7 @@ func adviseOnCopies(err error) error {
 }
 
 // parse reads the flags, before anything is stopped.
-func (r *recovering) parse() (*recovery.Recovery, error) {
+func (r *recovering) parse(ctx context.Context) (*recovery.Recovery, error) {
 	job := &recovery.Recovery{
 		Stolen: r.stolen, Lost: r.lost, Erasures: r.erasures, Revive: r.revive, Unwitnessed: r.unwitnessed, Gathered: r.gathered, IsOff: r.off,
 		Copies: map[string][]recovery.Copy{}, Heads: map[string]recovery.Head{}, Revision: r.folder.Revision(),
@@ -248,7 +248,7 @@ func (r *recovering) parse() (*recovery.Recovery, error) {
 		return nil, usagef(`a thief can sign heads too, so --stolen needs --head: the last head that you trust, such as a witness's from before the theft`)
 	}
 	job.Placement = func(log string) (epoch.PlacementKey, error) {
-		keys, err := deploy.ReadKeys(r.folder.Dir, log)
+		keys, err := deploy.ReadKeys(ctx, r.folder.Dir, log)
 		return keys.PlacementKey(), err
 	}
 	shipped, err := deploy.ReadRecovery(r.folder.Dir)
@@ -308,7 +308,7 @@ func (r *recovering) prepareLocal(ctx context.Context) error {
 		adding, err = r.cluster.Lacks(r.to)
 	}
 	if err == nil && adding {
-		err = r.cluster.AddLog()
+		err = r.cluster.AddLog(ctx)
 	}
 	if err != nil {
 		return err

@@ -258,7 +258,7 @@ func followAMove(t *testing.T, place Place) {
 	if r.backUp(r.purgingJob(), place); r.holds(place, secretOf("user4")) {
 		t.Error("the erased value has outlasted its time")
 	}
-	keys, err := deploy.ReadKeys(r.cluster.Dir, "old")
+	keys, err := deploy.ReadKeys(t.Context(), r.cluster.Dir, "old")
 	if r.must(err); r.holds(place, "PRIVATE KEY") || r.holds(place, `"seed"`) || r.holds(place, fmt.Sprintf("%x", keys.VRF)) || r.holds(place, "keyferry keys") {
 		t.Error("the backup holds a secret")
 	}

@@ -86,7 +86,7 @@ func TestACheckPassesOverALogThatWasAddedSince(t *testing.T) {
 	t.Parallel()
 	r, place := startRig(t, local.Shape{Logs: 1}), Folder(t.TempDir())
 	r.backUp(r.job(), place)
-	r.must(r.cluster.AddLog())
+	r.must(r.cluster.AddLog(t.Context()))
 	outcome, err := r.open(place).Rehearse(t.Context(), r.cluster.Folder)
 	if r.must(err); outcome.Copied != uint64(len(r.want)) || strings.Join(outcome.Lacks, " ") != "new" {
 		t.Errorf("the rehearsal came to %+v", outcome)

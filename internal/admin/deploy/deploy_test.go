@@ -185,7 +185,7 @@ func TestEachKeyIsOnlyWhereItIsNeeded(t *testing.T) {
 	if err := Init(dir, must(ReadSpec("../../../deploy/cluster.toml")), Options{}); err != nil {
 		t.Fatal(err)
 	}
-	keys, operator := must(ReadKeys(dir, "old")), open(t, dir)
+	keys, operator := must(ReadKeys(t.Context(), dir, "old")), open(t, dir)
 	for path, content := range files(dir) {
 		if info := must(os.Stat(filepath.Join(dir, path))); (info.Mode()&0o077 != 0) != (path == AddressesFile) {
 			t.Errorf("%s has the mode %v, and others must be able to read only the archive", path, info.Mode())
@@ -279,7 +279,7 @@ func TestMachinesWithOneSeedAgree(t *testing.T) {
 	if !bytes.Equal(operator.Layout().Logs[0].Configuration, far.Layout().Logs[0].Configuration) {
 		t.Error("the logs' keys differ")
 	}
-	if one, other := deployed(t), deployed(t); must(ReadKeys(one, "old")) == must(ReadKeys(other, "old")) {
+	if one, other := deployed(t), deployed(t); must(ReadKeys(t.Context(), one, "old")) == must(ReadKeys(t.Context(), other, "old")) {
 		t.Error("keys repeat without a seed")
 	}
 }

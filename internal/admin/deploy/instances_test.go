@@ -43,7 +43,7 @@ func TestASharedServerTakesUpANewLogOnlyWithItsKeys(t *testing.T) {
 	must(0, initText(dir, Options{}, growing...))
 	second := files(Bundle(dir, "lookup-1"))
 	for _, log := range []string{"old", "new"} {
-		if strings.Contains(second[keysFile], string(must(must(ReadKeys(dir, log)).Signing.MarshalText()))) {
+		if strings.Contains(second[keysFile], string(must(must(ReadKeys(t.Context(), dir, log)).Signing.MarshalText()))) {
 			t.Errorf("the bundle has the %s log's signing key", log)
 		}
 	}
@@ -54,7 +54,7 @@ func TestASharedServerTakesUpANewLogOnlyWithItsKeys(t *testing.T) {
 	}
 	deliver(second, bundle)
 	must(server.Reload())
-	if keys, _, err := server.OpenInstance("new"); err != nil || keys.VRF != must(ReadKeys(dir, "new")).VRF {
+	if keys, _, err := server.OpenInstance("new"); err != nil || keys.VRF != must(ReadKeys(t.Context(), dir, "new")).VRF {
 		t.Fatalf("with them, it has the wrong keys (%v)", err)
 	}
 

@@ -2,6 +2,7 @@ package deploy
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -34,6 +35,8 @@ type Options struct {
 	ArchiveAt string
 	// SignerAt, if set, is the socket of a new log's signer on this machine, in place of the cluster file's.
 	SignerAt string
+	// Context, if set, interrupts the calls to a signer as it ends. Nothing has been written by then.
+	Context context.Context
 	// Lost names sealed logs of which no copy is left, so that their cells may go although they cannot retire.
 	Lost []string
 	// Seed, if set, determines every key, so that each machine can make its own bundles.

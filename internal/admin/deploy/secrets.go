@@ -193,7 +193,7 @@ func (s *secrets) heldBy(id layout.Identity) *heldKeys {
 }
 
 // ReadKeys returns all of a log's keys from the secrets under dir. If it has a signer, that must unwrap them, and the signing key is missing.
-func ReadKeys(dir, log string) (LogKeys, error) {
+func ReadKeys(ctx context.Context, dir, log string) (LogKeys, error) {
 	s, err := readSecrets(dir)
 	keys, known := s.Logs[log]
 	if err == nil && !known {
@@ -210,7 +210,7 @@ func ReadKeys(dir, log string) (LogKeys, error) {
 	if f.Layout().Log(log) == nil {
 		return LogKeys{}, errNoLog(dir, log)
 	}
-	return f.Unwrap(context.Background(), f.Layout().Log(log), keys.LogKeys)
+	return f.Unwrap(ctx, f.Layout().Log(log), keys.LogKeys)
 }
 
 // tickets holds the secret from which a server derives the keys of TLS session tickets. Those that phones call by

@@ -106,7 +106,7 @@ func (d *deployment) entrustKeys(spec *Spec, added []string) error {
 			continue
 		}
 		socket := cmp.Or(d.options.SignerAt, l.Signer)
-		keys, err := entrust(signerAt(d.dir, func() string { return socket }), l.withDefaults(), d.secrets.Logs[l.Name])
+		keys, err := entrust(cmp.Or(d.options.Context, context.Background()), signerAt(d.dir, func() string { return socket }), l.withDefaults(), d.secrets.Logs[l.Name])
 		if err != nil {
 			return fmt.Errorf("making the keys of log %q at %s: %w", l.Name, socket, err)
 		}
@@ -117,8 +117,8 @@ func (d *deployment) entrustKeys(spec *Spec, added []string) error {
 }
 
 // entrust returns only keys that the service has shown it can sign with and unwrap.
-func entrust(service signer.Service, l *LogSpec, s logSecrets) (logSecrets, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), creationLimit)
+func entrust(ctx context.Context, service signer.Service, l *LogSpec, s logSecrets) (logSecrets, error) {
+	ctx, cancel := context.WithTimeout(ctx, creationLimit)
 	defer cancel()
 	key, err := signer.NewKey(ctx, service, l.Name, l.Suite)
 	if err != nil {

@@ -25,7 +25,7 @@ func TestOnlyTheInitThatAddsALogNeedsItsSigner(t *testing.T) {
 		dir, socket, service := deployed(t), signertest.Socket(t), new(signertest.Service)
 		stop, settings := signertest.Serve(t, socket, service), "suite = '"+suite.String()+"'"
 		must(0, initText(dir, Options{}, withSigner(socket, settings)...))
-		keys, log := must(ReadKeys(dir, "new")), open(t, dir).Layout().Log("new")
+		keys, log := must(ReadKeys(t.Context(), dir, "new")), open(t, dir).Layout().Log("new")
 		replica := open(t, Bundle(dir, "new-a"))
 		if held := must(replica.Unwrap(t.Context(), log, replica.Keys())); held.VRF != keys.VRF || held.Placement != keys.Placement || keys.Signing != (Secret{}) {
 			t.Errorf("%v: the replica has other keys than the secrets, or those have a signing key", suite)
@@ -129,4 +129,15 @@ func TestALogKeepsItsKeysWhereTheyWereBorn(t *testing.T) {
 	must(0, initText(dir, Options{SignerAt: socket}, withSigner("elsewhere", "")...))
 	wantError(t, initText(dir, Options{}, withSigner("", "")...), "so it needs signer")
 	wantError(t, initText(dir, Options{}, withSigner(strings.Repeat("s", 104), "")...), "at most 103 bytes")
+}
+
+func TestReadingKeysEndsWithItsContext(t *testing.T) {
+	dir, socket := deployed(t), signertest.Socket(t)
+	signertest.Serve(t, socket, new(signertest.Service))
+	must(0, initText(dir, Options{}, withSigner(socket, "")...))
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if _, err := ReadKeys(ctx, dir, "new"); !errors.Is(err, context.Canceled) {
+		t.Errorf("the error is %v", err)
+	}
 }

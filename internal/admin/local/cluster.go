@@ -76,7 +76,10 @@ func found(dir string, shape Shape, write writer) (*Cluster, error) {
 // Up starts every node that is not running, and waits until all are ready. A folder that holds no
 // deployment gets one of the given shape. If Up fails, it stops the nodes that it started.
 func Up(ctx context.Context, dir string, shape Shape) (*Cluster, error) {
-	c, err := found(dir, shape, deploy.Init)
+	c, err := found(dir, shape, func(dir string, spec *deploy.Spec, o deploy.Options) error {
+		o.Context = ctx
+		return deploy.Init(dir, spec, o)
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -102,7 +105,7 @@ func (c *Cluster) up(ctx context.Context, vouch bool) error {
 			return err
 		}
 	}
-	err := c.change(allStopped, func(spec *deploy.Spec) {
+	err := c.change(ctx, allStopped, func(spec *deploy.Spec) {
 		if upgrading {
 			addWitnesses(spec)
 		}

@@ -17,7 +17,7 @@ import (
 
 func TestASealedLogThatIsLostCanLeaveTheClusterFile(t *testing.T) {
 	r := up(t, local.Shape{Cells: 1})
-	r.must(r.AddLog())
+	r.must(r.AddLog(t.Context()))
 	r.change(func(l *deploy.LogSpec) { l.Movers = []*deploy.NodeSpec{{Name: "ferry"}} })
 	o := operator.Operator{Host: host.OS{}, Net: r.Net(), Layout: r.Layout}
 	r.must(o.Start(t.Context(), "old", operator.Pace{}))
@@ -62,7 +62,7 @@ func TestASealedLogThatARecoveryLeftStaysWhileAnEarlierOneNeedsIt(t *testing.T) 
 	r := up(t, local.Shape{Cells: 1})
 	o := operator.Operator{Host: host.OS{}, Net: r.Net(), Layout: r.Layout}
 	for i, log := range []string{"old", "new"} {
-		r.must(r.AddLog())
+		r.must(r.AddLog(t.Context()))
 		r.must(r.Change(func(s *deploy.Spec) { s.Logs[i].Movers = []*deploy.NodeSpec{{Name: log + "-ferry"}} }))
 		r.settle()
 		r.must(o.Start(t.Context(), log, operator.Pace{}))

@@ -98,8 +98,8 @@ func (c *Cluster) Lacks(log string) (bool, error) {
 }
 
 // AddLog adds an empty log, with the pace of the last one, and starts no node.
-func (c *Cluster) AddLog() error {
-	return c.Change(func(spec *deploy.Spec) {
+func (c *Cluster) AddLog(ctx context.Context) error {
+	return c.change(ctx, false, func(spec *deploy.Spec) {
 		last := spec.Logs[len(spec.Logs)-1]
 		next := Shape{Sequencers: len(last.Sequencers)}.log(len(spec.Logs))
 		next.PartitionBits, next.Period, next.Window, next.IdleLease = last.PartitionBits, min(last.Period, deploy.MaxPeriod), last.Window, last.IdleLease
@@ -132,7 +132,7 @@ func (c *Cluster) RunFrom(ctx context.Context, log string) error {
 // Abandon takes the nodes of some logs out of the cluster file, and starts all that remain.
 // Their data folders stay.
 func (c *Cluster) Abandon(ctx context.Context, logs []string) error {
-	err := c.change(false, func(spec *deploy.Spec) {
+	err := c.change(ctx, false, func(spec *deploy.Spec) {
 		for _, l := range spec.Logs {
 			if slices.Contains(logs, l.Name) {
 				l.Sealed, l.Sequencers, l.Cells, l.Movers, l.Witnesses, l.Lookups, l.Auditor = true, nil, nil, nil, nil, nil, nil

@@ -14,7 +14,7 @@ import (
 
 func TestASuccessorWithAWrongSettingIsReplaced(t *testing.T) {
 	r := up(t, local.Shape{Cells: 1})
-	r.must(r.AddLog())
+	r.must(r.AddLog(t.Context()))
 	wrong, asMade := r.Layout().Logs[1], t.TempDir()
 	data := deploy.Data(deploy.Bundle(r.Dir, wrong.Sequencers[0].Name))
 	r.must(os.CopyFS(asMade, os.DirFS(data)))

@@ -88,7 +88,7 @@ func TestASharedServerFollowsTheChainWithNoRestart(t *testing.T) {
 	r.must(durable.Save(backup, nil))
 	r.must(durable.Save(archive, nil))
 
-	oldKey := string(must(must(deploy.ReadKeys(r.Dir, "old")).VRF.MarshalText()))
+	oldKey := string(must(must(deploy.ReadKeys(t.Context(), r.Dir, "old")).VRF.MarshalText()))
 	r.underLoad(func() {
 		r.change(func(l *deploy.LogSpec) {
 			l.Sealed, l.Sequencers, l.Cells, l.Movers, l.Witnesses = true, nil, nil, nil, nil

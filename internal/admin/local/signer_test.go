@@ -45,8 +45,8 @@ type custody struct {
 
 const socketName = "s"
 
-// moveIntoService moves from files into a service, through a log there for each suite, and then recovers from the loss of the service.
-func moveIntoService(t *testing.T, program string, service keyService, suites ...kt.Suite) {
+// startCustody starts a log with its keys in files, 300 idle accounts and a phone that sleeps.
+func startCustody(t *testing.T, program string, service keyService) (*custody, local.Shape) {
 	shape := local.Shape{Logs: 1, Witnesses: 3, Lookups: 1, PartitionBits: 2, Cores: 2, Period: 200 * time.Millisecond, IdleLease: 2 * time.Second, TokenRate: 1e6, Program: program}
 	c := &custody{&rig{T: t, Cluster: must(local.Up(t.Context(), filepath.Dir(signertest.Socket(t)), shape))}, program, service, map[string]func(){}}
 	t.Cleanup(c.close)
@@ -57,7 +57,12 @@ func moveIntoService(t *testing.T, program string, service keyService, suites ..
 	c.must(os.WriteFile(filepath.Join(c.Dir, "accounts.jsonl"), accounts, 0o600))
 	c.command(program, "import", filepath.Join(c.Dir, "accounts.jsonl"))
 	c.command(program, "update", "--device=sleeper", "sleeper", "key")
+	return c, shape
+}
 
+// moveIntoService moves from files into a service, through a log there for each suite, and then recovers from the loss of the service.
+func moveIntoService(t *testing.T, program string, service keyService, suites ...kt.Suite) {
+	c, shape := startCustody(t, program, service)
 	stop := c.keepBusy(4)
 	defer stop()
 	last, recovery := "old", []string{"recover"}
@@ -141,12 +146,16 @@ func (c *custody) addLog(shape local.Shape, suite kt.Suite) (name string) {
 		s.Logs[len(s.Logs)-1].Movers, s.Logs = logs[0].Movers, append(s.Logs, logs[1])
 	}))
 	c.killSigner(c.Dir)
-	log := c.Layout().Log(logs[1].Name)
+	c.startSigners(logs[1].Name)
+	c.settle()
+	return logs[1].Name
+}
+
+func (c *custody) startSigners(name string) {
+	log := c.Layout().Log(name)
 	for _, n := range slices.Concat(log.Sequencers, log.Replicas(), c.Layout().Lookups) {
 		c.startSigner(deploy.Bundle(c.Dir, n.Name), n.Role)
 	}
-	c.settle()
-	return log.Name
 }
 
 // move has a fault strike in the middle of a move, and then seals the log.
@@ -201,7 +210,7 @@ func (c *custody) searchDisks() {
 	c.startSigner(c.Dir, layout.Operator)
 	defer c.killSigner(c.Dir)
 	for _, log := range c.Layout().Logs {
-		keys, inFiles := must(deploy.ReadKeys(c.Dir, log.Name)), log.Predecessor == ""
+		keys, inFiles := must(deploy.ReadKeys(c.Context(), c.Dir, log.Name)), log.Predecessor == ""
 		found := map[string]bool{"VRF": holds(disks, keys.VRF[:]), "placement": holds(disks, keys.Placement[:]), "signing": holdsSeedOf(disks, log.Config())}
 		if !inFiles {
 			c.checkRoles(log)

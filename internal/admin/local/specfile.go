@@ -1,6 +1,7 @@
 package local
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"os"
@@ -49,9 +50,11 @@ func create(dir string, shape Shape, write writer) error {
 // Change takes up the cluster file, with an edit, and rewrites the bundles. A node with no address
 // keeps the one it has, or gets a free port. Running nodes follow within a second. It starts and stops none.
 // If the edit changes anything the file is written afresh, and the one before is kept beside it.
-func (c *Cluster) Change(edit func(*deploy.Spec)) error { return c.change(false, edit) }
+func (c *Cluster) Change(edit func(*deploy.Spec)) error {
+	return c.change(context.Background(), false, edit)
+}
 
-func (c *Cluster) change(stopped bool, edit func(*deploy.Spec), lost ...string) error {
+func (c *Cluster) change(ctx context.Context, stopped bool, edit func(*deploy.Spec), lost ...string) error {
 	path := filepath.Join(c.Dir, specFile)
 	spec, edited, err := readEdited(path, edit)
 	if err != nil {
@@ -62,7 +65,7 @@ func (c *Cluster) change(stopped bool, edit func(*deploy.Spec), lost ...string) 
 	if err != nil {
 		return err
 	}
-	if err := deploy.Init(c.Dir, spec, deploy.Options{AskLogs: !stopped, Lost: lost}); err != nil {
+	if err := deploy.Init(c.Dir, spec, deploy.Options{AskLogs: !stopped, Lost: lost, Context: ctx}); err != nil {
 		return err
 	}
 	if edited {

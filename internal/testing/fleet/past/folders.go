@@ -1,6 +1,7 @@
 package past
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -33,7 +34,7 @@ func readKeys(folder *deploy.Folder, log int) (k *keys, err error) {
 	if err != nil {
 		return nil, err
 	}
-	k.LogKeys, err = deploy.ReadKeys(folder.Dir, k.log.Name)
+	k.LogKeys, err = deploy.ReadKeys(context.Background(), folder.Dir, k.log.Name)
 	if err != nil {
 		return nil, err
 	}

@@ -121,7 +121,7 @@ func New(cluster *local.Cluster, access Access) (*Site, error) {
 		s.servers[n.URL()] = n.Process()
 	}
 	for _, log := range cluster.Layout().Logs {
-		keys, err := deploy.ReadKeys(cluster.Dir, log.Name)
+		keys, err := deploy.ReadKeys(context.Background(), cluster.Dir, log.Name)
 		if err != nil {
 			return nil, err
 		}
