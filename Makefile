@@ -130,7 +130,7 @@ test-s3:
 VAULT ?= vault
 test-vault: export PATH := $(PATH):$(CURDIR)/bin/_vault/bin
 test-vault:
-	$(TEST) -count=1 ./internal/admin/local -run IntoVault -vault '$(VAULT)'
+	$(TEST) -count=1 ./internal/admin/local -run Vault -vault '$(VAULT)'
 
 # Needs SoftHSM, whose library SOFTHSM names, OpenSC's pkcs11-tool, and a C compiler. The tests make their own tokens.
 SOFTHSM ?= /usr/lib/softhsm/libsofthsm2.so

@@ -22,6 +22,13 @@ func TestAMoveIntoSoftHSM(t *testing.T) {
 	moveIntoService(t, build(t, nil), hsm, kt.P256)
 }
 
+func TestARecoveryFromATheftOutOfSoftHSM(t *testing.T) {
+	if *softHSMModule == "" {
+		t.Skip("run it with make test-softhsm")
+	}
+	recoverFromTheft(t, build(t, nil), func() keyService { return startSoftHSM(t) }, kt.P256)
+}
+
 func TestSoftHSMSignsInEachSuiteWithOneToken(t *testing.T) {
 	hsm, socket := startSoftHSM(t), signertest.Socket(t)
 	background(t, hsm.program, "--socket", socket, "--module", *softHSMModule, "--token", "signing", "--pin-file", filepath.Join(hsm.dir, "signing.pin"))

@@ -29,6 +29,14 @@ func TestAMoveIntoVault(t *testing.T) {
 	moveIntoService(t, program, startVault(t, program), kt.P256, kt.Ed25519MLDSA44)
 }
 
+func TestARecoveryFromATheftOutOfVault(t *testing.T) {
+	if *vaultProgram == "" {
+		t.Skip("run it with make test-vault")
+	}
+	program := build(t, nil)
+	recoverFromTheft(t, program, func() keyService { return startVault(t, program) }, kt.Ed25519MLDSA44)
+}
+
 // vaultServer is a Vault on loopback, which keeps everything in memory.
 type vaultServer struct {
 	*testing.T
