@@ -165,3 +165,20 @@ func TestAnEdgeTellsTheServersOnceOfEachLookupThatItRefuses(t *testing.T) {
 		}
 	})
 }
+
+// A server's counter would otherwise wrap, or grow too large to show any later report.
+func TestOneAbsurdCountOfRefusalsHidesNoLaterOne(t *testing.T) {
+	told := prometheus.NewCounter(prometheus.CounterOpts{Name: "told"})
+	guide := relay.Guide{Shed: told, Revision: func() uint64 { return 0 }}
+	tell := func(count string) float64 {
+		_, err := guide.Answer(t.Context(), &api.Request{Body: []byte(`{"shed": ` + count + `}`)}, "", nil)
+		got := new(dto.Metric)
+		if err != nil || told.Write(got) != nil {
+			t.Fatal(err)
+		}
+		return got.GetCounter().GetValue()
+	}
+	if before, after := tell("18446744073709551615"), tell("7"); after-before != 7 {
+		t.Errorf("the count went from %v to %v", before, after)
+	}
+}

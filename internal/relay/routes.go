@@ -20,6 +20,9 @@ import (
 // RoutesFormat is the Format of Routes.
 const RoutesFormat = "keyferry routes 1"
 
+// mostShed is the most that one request counts for, so that a broken edge cannot spoil a server's counter for good.
+const mostShed = 1 << 20
+
 // routesRequest is the body of an api.OpRoutes request, as JSON.
 type routesRequest struct {
 	// Revision is that of the Cluster which the edge has, or zero.
@@ -135,7 +138,7 @@ func (g *Guide) Answer(ctx context.Context, request *api.Request, signer tokenke
 		return api.Reply{}, api.Errorf(api.Invalid, "malformed %s request", api.OpRoutes)
 	}
 	if g.Shed != nil {
-		g.Shed.Add(float64(q.Shed))
+		g.Shed.Add(float64(min(q.Shed, mostShed)))
 	}
 	routes := Routes{Format: RoutesFormat, Log: g.Log, Placement: new(epoch.PlacementKey)[:]}
 	if g.Router != nil {
