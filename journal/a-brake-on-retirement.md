@@ -10,7 +10,7 @@ deleted, and a phone that has not closed it can never check what it showed.
 
 Outside a trial cluster, `receipt record` refuses within the log's window after its seal, and with under 90% of the enrolled devices closed.
 `--override REASON` lifts both. The brake stands at the receipt because that is the step which cannot be taken back: it fixes the count, and `retire` and
-the removal of a log's cells both come after it.
+the removal of a log's cells both come after it, unless the operator gives the log up with `init --lost`.
 
 ## Where the override goes
 

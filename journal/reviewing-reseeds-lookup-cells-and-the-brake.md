@@ -44,10 +44,9 @@ We ran three clusters of real processes. For the brake we took away the file tha
 An override is inside the bytes that the log's proof covers, so a folder cannot drop it, and a draft's is dropped. The change to the tests, 9db0d21e, is sound:
 it sets one field, which skips only the new refusals, and `brake_test.go` runs without it.
 
-Three things are left as they are:
+`--override` for a receipt that was already recorded changed nothing, and did not say so. Now it does. Two things are left as they are:
 
 - A sealed log's cells can still go with no receipt and no override, by `init --lost` once its replicas are stopped. That is the way out for a log that is really lost, and no receipt records it.
-- `--override` for a receipt that is already recorded changes nothing, and exits with 0 without saying so.
 - A file named `local.toml` in the folder is all that marks a trial.
 
 ## The stamp

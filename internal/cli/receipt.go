@@ -48,6 +48,9 @@ func (a *app) record(ctx context.Context, r retirement) error {
 		return err
 	}
 	j, text := describeReceipt(recorded, out)
+	if r.Override != "" && (recorded.Override == nil || recorded.Override.Reason != r.Override) {
+		text += "Your override was not recorded, since the receipt needed none or had been recorded already.\n"
+	}
 	return a.print(j, "%sThe receipt is recorded. Anyone can verify it with the folder %s.", text, out)
 }
 
