@@ -19,7 +19,6 @@ import (
 	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/internal/transport/peer/dial"
 	"keyferry.example/keyferry/kt"
-	"keyferry.example/keyferry/kt/archive"
 )
 
 const (
@@ -69,7 +68,7 @@ func (h *handset) start(ctx context.Context, state client.Storage, direct bool) 
 			return err
 		}
 	}
-	o.Storage, o.Archive = state, archive.FS(os.DirFS(filepath.Join(h.folder.Dir, deploy.ArchiveDir)))
+	o.Storage, o.Archive = state, h.folder.Archive()
 	o.RecoveryKeys, o.Notice = recovery.RecoveryKeys, recovery.Notice
 	dial.Prepare(ctx, h.hosts(o)...) // an app's next call would find them known, but a command makes only one
 	h.Client, err = client.New(o)

@@ -3,9 +3,13 @@ package deploy
 import (
 	"context"
 	"crypto/tls"
+	"errors"
+	"io/fs"
 	"net/http"
 	"net/url"
 	"os"
+	"path"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -33,6 +37,23 @@ func (f *Folder) published(place string) archive.Fetch {
 		DialContext: dial.Context, TLSClientConfig: &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS12},
 		MaxIdleConnsPerHost: retire.ArchiveReaders, IdleConnTimeout: time.Second,
 	}}, place)
+}
+
+// Archive reads the folder's own ArchiveDir. Only the operator who retired a log has its files there, so a log's file
+// that the folder lacks is read from the cluster file's archive URL. The reader verifies it like any other.
+func (f *Folder) Archive() archive.Fetch {
+	own, place := archive.FS(os.DirFS(filepath.Join(f.Dir, ArchiveDir))), f.config.Load().Archive
+	if place == "" {
+		return own
+	}
+	published := f.published(place)
+	return func(ctx context.Context, name string) ([]byte, error) {
+		content, err := own(ctx, name)
+		if ofLog := path.Dir(name) != "."; ofLog && errors.Is(err, fs.ErrNotExist) {
+			return published(ctx, name)
+		}
+		return content, err
+	}
 }
 
 // verifyArchive checks a log's index, and a proof through each of its tiles.
