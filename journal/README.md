@@ -80,6 +80,8 @@ Where a later entry changed part of a decision, the row says so.
 | [Only the old seats, or the operator, seat new witnesses](only-old-seats-seat-new-witnesses.md) | Who may seat witnesses that have lost their heads? |
 | [A majority for each timestamp](a-majority-for-each-timestamp.md) | Whose clocks may date a head? |
 | [Signing outside the process](signing-outside-the-process.md) | Why can a slow signer with random signatures not fork the log? |
+| [A starved leader](a-starved-leader.md) | When should the lead move, and why did stalls cost lookups? |
+| [Reseeding behind a signed head](reseeding-behind-a-signed-head.md) | How does a reseed keep a head that only a witness has? |
 
 ### Leases and freshness
 
@@ -93,6 +95,7 @@ Where a later entry changed part of a decision, the row says so.
 | [No token before a lease](no-token-before-a-lease.md) | How does a sealed server with old files refuse a dropped key? |
 | [A horizon for the fence](a-horizon-for-the-fence.md) | How does P3 hold with no right clock? It replaces the timed waits of the entries above. |
 | [A past value needs a round](past-values-need-a-round.md) | How does a thawed server show no erased value? |
+| [What a share leaves out](what-a-share-leaves-out.md) | Where could a write that a server did not pull mislead it? |
 
 ### Storage
 
@@ -109,6 +112,7 @@ Where a later entry changed part of a decision, the row says so.
 | [The top of the whole tree](the-top-of-the-whole-tree.md) | How does a replica keep the upper levels of every partition fresh? |
 | [Trails that check themselves](trails-that-check-themselves.md) | How does a replica cache the lower paths of its labels, and why is none wrong? |
 | [Warming a cold cache](warming-a-cold-cache.md) | What does a restarted replica fetch first? |
+| [Stripes](stripes.md) | How can the misses of a grown log come from memory? |
 
 ### Lookup servers and edges
 
@@ -128,6 +132,7 @@ Where a later entry changed part of a decision, the row says so.
 | [Why two of 32 edges were spared, and a name for each edge](edges-names.md) | How are edges that share a token kept equal? |
 | [Any lookup server answers any search](any-lookup-server-answers-any-search.md) | Who answers while both of a label's holders are slow? |
 | [The edge's own cost, and the generator's](a-cheaper-edge.md) | Where does an edge's time go, and what did not pay? |
+| [Lookup cells](lookup-cells.md) | How does a read tier work with no mirror? |
 
 ### Networks and regions
 
@@ -146,6 +151,7 @@ Where a later entry changed part of a decision, the row says so.
 | [A phone's own hedges on a slow link](hedges-on-a-slow-link.md) | When should a phone drop a second copy of a reply? |
 | [Methods share a connection](shared-connections.md) | How do all methods share two connections, with votes never behind bulk data? |
 | [A thousand servers of one core](a-thousand-servers.md) | What grew with the number of nodes? |
+| [Packets cost as much as searches](packets-cost-as-much-as-searches.md) | Where does a search's time go, and what stands in the way? |
 
 ### Overload
 
@@ -174,6 +180,10 @@ Where a later entry changed part of a decision, the row says so.
 | [Announcing the successor](announcing-the-successor.md) | Should a seal pad the log, or wait for a distinguished entry? **Since then:** [No key on an unconfirmed seal](no-key-on-an-unconfirmed-seal.md) removed the way to seal early. |
 | [No key on an unconfirmed seal](no-key-on-an-unconfirmed-seal.md) | What does a phone need before it trusts a successor? |
 | [Users' updates are not bulk, however many they are](updates-are-not-bulk.md) | Why did a move get updates refused, and starve its leader? |
+| [A move that stays fast](a-move-that-stays-fast.md) | Why did the pace collapse, and what sets it? |
+| [Updates beside a slow voter](updates-beside-a-slow-voter.md) | What do updates wait for in a move? |
+| [The fence needs a live mover](the-fence-needs-a-live-mover.md) | Why does the fence stop when the movers do? |
+| [A move waits for a straggler](a-move-waits-for-a-straggler.md) | Should a move slow down for one voter? **Since then:** That was taken out again. |
 
 ### Monitoring, closing and retirement
 
@@ -197,6 +207,8 @@ Where a later entry changed part of a decision, the row says so.
 | [A receipt that counts](receipt-counts.md) | What does an exception commit to, and how does a receipt pass 128 cohorts? |
 | [A cheaper sleeper](a-cheaper-sleeper.md) | Which of its bytes and requests can a returning phone do without? |
 | [Warming for the wave](warming-for-the-wave.md) | What should be in memory when the sleepers return? |
+| [The limit of the wave](the-limit-of-the-wave.md) | What set the time of the wave? |
+| [A brake on retirement](a-brake-on-retirement.md) | What stops a hasty retirement, and where does an override go? |
 
 ### Recovery, backups and erasure
 
@@ -248,6 +260,7 @@ Where a later entry changed part of a decision, the row says so.
 | [Tokens for latest values](tokens-for-latest-values.md) | How is a token kept from reading a label's earlier values? |
 | [A copy says why it is out of step](a-copy-says-why-it-is-out-of-step.md) | How does an erasure outlast a move? |
 | [Safe defaults for tokens](safe-defaults-for-tokens.md) | What did a token allow unasked? |
+| [Who wrote a version](who-wrote-a-version.md) | How is a writer known without a new stored format? |
 
 ### Operating
 
@@ -263,6 +276,9 @@ Where a later entry changed part of a decision, the row says so.
 | [What we ship](what-we-ship.md) | Why are the example balancer, the alerts and `make test` as they are? |
 | [A terminal changes nothing](a-terminal-changes-nothing.md) | Why does no command ask a question? |
 | [Keys in a service](keys-in-a-service.md) | How are a log's keys born in Vault or an HSM, and kept off its disks? |
+| [Trouble is timed from outside the servers](trouble-is-timed-from-outside.md) | Who can time a paused server? |
+| [A chart that survives changes](a-chart-that-survives-changes.md) | Which rules of placement survive later changes? |
+| [Sizing a cluster](sizing-a-cluster.md) | Where does each figure of `keyferry plan` come from? |
 
 ### Test tools
 
@@ -345,6 +361,10 @@ These are runs, and what they showed about the design of their day. The more rec
 | [The wave](wave.md) | What does a returning phone cost the servers? |
 | [One core](one-core.md) | Where does a lookup's time go? |
 | [The baseline](baseline.md) | Against which commit and figures is speed compared? |
+| [Where the time goes](where-the-time-goes.md) | At full size, do the machines compute, send or wait, and which are last? |
+| [An eighth of the grown log, with trails](an-eighth-with-trails.md) | What stops 25,000 lookups a second from a grown log? |
+| [The mirror against trails, across machines](mirror-against-trails.md) | Which read tier is cheaper, and where does each win? |
+| [What a moved label costs](what-a-moved-label-costs.md) | Where does a moved label's time go? |
 
 ## Reviews and checks
 
@@ -390,6 +410,11 @@ All the reviewers and testers were models.
 | [Restoring the scheduler's tests](restoring-the-schedulers-tests.md) | Were the tests of the new scheduler as strict as those of the gate? |
 | [A review of the fixes to borrowing](a-review-of-the-fixes-to-borrowing.md) | Do the repairs to borrowing hold? |
 | [A review of the written mark and the bulk queue](a-review-of-the-written-mark-and-the-bulk-queue.md) | Does a revocation outlast recoveries, and is a move as fast? |
+| [Trying the last fixes on real processes](trying-the-last-fixes-on-real-processes.md) | Do five fixes of safety hold outside the simulation? |
+| [Reviewing handovers, hedges and shedding](reviewing-handovers-hedges-and-shedding.md) | Can handovers flap, or a hedged update be saved twice? |
+| [The review of the fence and its writes](the-review-of-the-fence-and-its-writes.md) | Do the changes to the fence and to bulk writes hold? |
+| [Reviewing reseeds, lookup cells and the brake](reviewing-reseeds-lookup-cells-and-the-brake.md) | Can a reseed fork a log, or an override be forged? |
+| [A stranger reads the status page](a-stranger-reads-the-status-page.md) | Can a newcomer name each fault from the page? |
 
 ## Bugs
 
