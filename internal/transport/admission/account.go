@@ -17,6 +17,9 @@ const (
 	// heavyShare is the part of a core beyond which an account gets queues of its own. A second's worth of
 	// it must first be served from the common queue, so it also bounds how long an unnamed edge shares a crowd's wait.
 	heavyShare = 0.004
+	// In a long log one phone's sync or monitoring takes tens of milliseconds, in several requests. So those
+	// classes allow longGrace more of that share, or a phone's later requests would wait behind everyone's first.
+	longGrace = 30 * time.Second
 	// longestInterval keeps the arithmetic of an absurdly low rate from overflowing.
 	longestInterval = 24 * time.Hour
 	// mostNames is how many of one token's callers are remembered between their connections.
@@ -33,9 +36,9 @@ type Account struct {
 	requests atomic.Int64  // the time until which it has used up its rate
 
 	held [pools]atomic.Int64 // bytes
-	// use is measured against heavyShare. The others are against the token's share, for each pool apart, so that its monitoring cannot set back its lookups.
-	use    meter
-	shares [pools]meter
+	// use and longUse are measured against heavyShare. The others are against the token's share, for each pool apart, so that its monitoring cannot set back its lookups.
+	use, longUse meter
+	shares       [pools]meter
 
 	// The scheduler's lock guards these.
 	queues [classCount]*queue // leaves
@@ -105,35 +108,57 @@ func (a *Account) Spend(now time.Duration, n int) time.Duration {
 
 func (a *Account) charge(now, used time.Duration) {
 	if a != nil {
-		a.use.add(now, used, heavyShare)
+		a.use.add(now, used, heavyShare, 0)
+		a.longUse.add(now, used, heavyShare, longGrace)
 	}
 }
 
 func (a *Account) share() float64 { return a.Rate() * costPerRequest.Seconds() }
 
-// meter is the time until which some work has used up a share of a core. It remembers ten seconds at most.
+// meter is the time until which some work has used up a share of a core. It remembers at most ten seconds and its grace.
 type meter struct{ until atomic.Int64 }
 
 // add counts work. The caller holds the scheduler's lock.
-func (m *meter) add(now, used time.Duration, share float64) {
-	m.until.Store(int64(min(max(float64(m.until.Load()), float64(now))+float64(used)/share, float64(now+10*time.Second))))
+func (m *meter) add(now, used time.Duration, share float64, grace time.Duration) {
+	m.until.Store(int64(min(max(float64(m.until.Load()), float64(now))+float64(used)/share, float64(now+grace+10*time.Second))))
 }
 
 // overdrawn reports whether the work has used its share for over a second ahead.
 func (m *meter) overdrawn(now time.Duration) bool { return m.until.Load() > int64(now+time.Second) }
 
 // hasQueue reports whether an account waits apart from others. Those of a crowd of phones each use little, and wait together.
-func (a *Account) hasQueue(now time.Duration) bool {
-	return a != nil && (a.parent != nil || a.use.overdrawn(now))
+func (a *Account) hasQueue(class Class, now time.Duration) bool {
+	switch {
+	case a == nil:
+		return false
+	case a.parent != nil:
+		return true
+	case class.isLong():
+		return a.longUse.overdrawn(now + longGrace)
+	}
+	return a.use.overdrawn(now)
 }
 
-// queueOf returns the leaf for some work: its account's, or that of the caller who passed it on, or the common one.
+// queueOf returns the leaf for some work. A sync or monitoring stays in the one where it began, though its own work may make its
+// account heavy. It would otherwise make way for every new request, and a busy server would begin them all and finish none in time.
 func (s *Scheduler) queueOf(w *waiter, now time.Duration) *queue {
+	t := w.ticket
+	if t == nil || !w.class.isLong() {
+		return s.chooseQueue(w, now)
+	}
+	if t.home == nil || t.homeClass != w.class || !t.begun.Load() {
+		t.home, t.homeClass = s.chooseQueue(w, now), w.class
+	}
+	return t.home
+}
+
+// chooseQueue returns the leaf of some work's account, or that of the caller who passed it on, or the common one.
+func (s *Scheduler) chooseQueue(w *waiter, now time.Duration) *queue {
 	a, parent := w.account, &s.queues[w.class]
-	if !a.hasQueue(now) && w.ticket != nil {
+	if !a.hasQueue(w.class, now) && w.ticket != nil {
 		a = w.ticket.caller
 	}
-	if !a.hasQueue(now) {
+	if !a.hasQueue(w.class, now) {
 		return &s.common[w.class]
 	}
 	if a.queues[w.class] == nil {

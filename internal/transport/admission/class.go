@@ -70,3 +70,6 @@ func Classify(op api.Op, closing bool) Class {
 }
 
 func (c Class) String() string { return classes[c].name }
+
+// isLong reports whether a phone's requests of a class take many turns, and are of use only if they end in time.
+func (c Class) isLong() bool { return c == Sync || c == Monitor }

@@ -25,6 +25,9 @@ type Ticket struct {
 	begun     atomic.Bool  // it has had that turn
 	held      atomic.Int64
 
+	home      *queue // see queueOf; the scheduler's lock guards it and its class
+	homeClass Class
+
 	queued, calls stopwatch // see Waited
 }
 
@@ -63,7 +66,7 @@ func (t *Ticket) meter() *meter { return &t.account.token().shares[t.class.pool(
 
 func (t *Ticket) charge(now, used time.Duration) {
 	if t != nil {
-		t.meter().add(now, used, t.account.share())
+		t.meter().add(now, used, t.account.share(), 0)
 	}
 }
 
