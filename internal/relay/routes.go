@@ -90,7 +90,7 @@ func Describe(c *layout.Cluster) *Cluster {
 
 func sharesOf(l *layout.Log) Shares {
 	s, servers := Shares{Name: l.Name, Configuration: l.Configuration, PartitionBits: l.PartitionBits}, layout.AcrossRegions(l.Entrances())
-	s.Trails = slices.ContainsFunc(l.Cells, l.CachesTrails)
+	s.Trails = len(l.Lookups) == 0 && slices.ContainsFunc(l.Cells, l.CachesTrails)
 	for _, n := range servers {
 		s.Servers = append(s.Servers, Server{URL: n.URL(), Region: n.Region})
 	}

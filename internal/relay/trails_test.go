@@ -7,6 +7,7 @@ import (
 
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/relay"
 	"keyferry.example/keyferry/internal/transport/token"
 )
 
@@ -61,5 +62,17 @@ func TestALabelStaysWithTheHolderThatHasItsTrails(t *testing.T) {
 	w.Sleep(10 * time.Second)
 	if there, _ := w.shareOf(url); there < usual*9/10 {
 		t.Errorf("a holder that has recovered got %d of its %d calls", there, usual)
+	}
+}
+
+func TestLookupServersDoNotInheritTheRulesOfLookupCellsBesideThem(t *testing.T) {
+	w := startCells(t)
+	old := w.Layout.Log("old")
+	old.Cells[2].Lookups = true
+	if !relay.Describe(w.Layout).Logs[0].Trails {
+		t.Error("a lookup cell of two replicas is said to cache no trails")
+	}
+	if w.addServer("old"); relay.Describe(w.Layout).Logs[0].Trails {
+		t.Error("lookup servers are said to cache trails")
 	}
 }
