@@ -340,3 +340,18 @@ func TestWorkGivesWayToAnEpochForAtMostItsLimit(t *testing.T) {
 		}
 	}
 }
+
+// A sync follows its epoch at once, and would otherwise wait until each task that had given way had run.
+func TestWorkThatGaveWayDoesNotComeBetweenAnEpochAndItsSync(t *testing.T) {
+	h, m := sim.New(t, 1).Operator.Host, newModel(3, 1)
+	s, err := Open(h, sim.NewDisk(1), m.config(1<<20))
+	must(t, err)
+	defer s.Close()
+	step := func() error { return host.Sleep(context.Background(), h, 2*time.Second) }
+	h.Go(func() { must(t, errors.Join(s.exclusively(step), s.exclusively(step))) })
+	must(t, host.Sleep(context.Background(), h, time.Second))
+	began := h.Uptime()
+	if s.GiveWay(context.Background(), time.Minute); (h.Uptime() - began).Round(100*time.Millisecond) != 3*time.Second {
+		t.Errorf("it waited %v, where the writer had 3s of work left", h.Uptime()-began)
+	}
+}

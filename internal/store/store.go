@@ -111,6 +111,8 @@ type Store struct {
 	lent     lentStates
 	reopened bool // the folder had a head when the store was opened
 	purges   purge.Tracker
+	writers  atomic.Int32 // tasks that hold writing, or wait for it
+	written  host.Signal  // fires when the last of those has finished
 
 	saving  *host.Slots // taken before writing, never after
 	naming  *host.Slots // held to replace or remove a file, and to open the folder again; between those two
@@ -193,6 +195,12 @@ func (s *Store) fail(err error) error {
 
 // exclusively runs do as the only writer.
 func (s *Store) exclusively(do func() error) error {
+	s.writers.Add(1)
+	defer func() {
+		if s.writers.Add(-1) == 0 {
+			s.written.Fire()
+		}
+	}()
 	if err := s.writing.Take(context.Background(), host.Forever); err != nil {
 		return err
 	}

@@ -40,10 +40,9 @@ func (s *Store) Apply(e *epoch.Epoch) error {
 
 // GiveWay waits, for at most some time, while an epoch is being applied or synced. A head waits for those, so work that nothing
 // waits for should call it between its steps. That would otherwise take the processor whenever the epoch waits for the disk.
+// It takes no place in the writer's queue, where the epoch's sync would then wait for it.
 func (s *Store) GiveWay(ctx context.Context, limit time.Duration) {
-	if s.writing.Take(ctx, limit) == nil {
-		s.writing.Release()
-	}
+	_ = s.written.Until(ctx, s.host, limit, func() bool { return s.writers.Load() == 0 }) // either way, the work goes on
 }
 
 // admit checks that an epoch may come next.
