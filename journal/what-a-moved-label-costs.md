@@ -60,6 +60,6 @@ After each wait the epoch also had to get the core back from the move's proofs, 
 | Change | By itself |
 | --- | --- |
 | While the cache is missing pages, ask the disk for the whole epoch before applying any of it | `BenchmarkColdEpochs -partitions 85 -versions 20000` waits 6 times in an epoch and not 177, and takes 12 ms and not 38. With 32 partitions on one busy core it took 42 to 51 ms against 38 to 42, since the second asking is not free. |
-| A precomputation waits for up to a second while its replica applies an epoch | No gain in four pairs of drills, whose epochs were warm and short. It is kept on the argument above. |
+| A precomputation waits for up to a second while its replica applies an epoch | No gain in four pairs of drills, whose epochs were warm and short. It is kept on the argument above. [A review](a-review-of-the-voters-stores.md#giving-way-got-in-the-way) changed how it waits. |
 
 **We first took both back** (488dac5b, fe3fa518), since the test machine's disk answers too quickly to show a gain in time. We should have counted the waits. Neither has yet run on separate machines.
