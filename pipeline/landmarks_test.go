@@ -31,6 +31,24 @@ func TestLandmarksAreFetchedSomeAnswersApartAndTheMostUsedFirst(t *testing.T) {
 	}
 }
 
+func TestOfTheLandmarksThatAreDueTheMostUsedIsFetched(t *testing.T) {
+	marks := &landmarks{most: mostLandmarks}
+	marks.offer()
+	always, most := kt.TopName{1}, kt.TopName{2}
+	marks.use([]kt.TopName{always, most})
+	marks.use([]kt.TopName{always, most})
+	marks.use([]kt.TopName{always})
+	var fetched []kt.TopName
+	for range landmarkUses + landmarkGap - 3 { // all four fall due within one gap
+		for _, n := range marks.use([]kt.TopName{{3}, most, {4}, always}) {
+			fetched = append(fetched, n.name)
+		}
+	}
+	if want := []kt.TopName{always, most}; !slices.Equal(fetched, want) {
+		t.Errorf("it fetched %v, want %v", fetched, want)
+	}
+}
+
 func TestOnlyAFewSlowFetchesOfLandmarksOverlap(t *testing.T) {
 	marks := &landmarks{most: mostLandmarks}
 	marks.offer()
