@@ -71,13 +71,28 @@ by calculation from about 55 ms of latency at a one-second period, or half of th
 So we added the first design on top, as notes before an answer. It knows nothing of replies: the server looks for the bytes of the few signatures that it has lately named, and the connection's reader puts them back
 before any caller sees the answer. That settles the order of decoding, and an answer cannot be lost without its connection. In the test, 40 searches that wait across a head now take one copy, where they took 40.
 The growth is then at most one signature for each head and connection, whatever the latency. That is 0.5% at full size, with 350 searches a second on a connection, and it passes 5% only below 32 a second (calculated).
-We did not repeat the starved move. Names stay, since without them every connection would get every signature.
+Names stay, since without them every connection would get every signature.
+
+A reviewer then repeated the starved move: `drill move --audited --scale 0.0002 --move-rate 300`, with all nodes on one core and the generator on another. The two suites ran side by side on a busy machine.
+
+| Code | Lookups a second | Seed | Ed25519, bytes | Hybrid | Growth | The hybrid run's p50, ms |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| Names alone (6a3b3bcd) | 1,500 | 91200003 | 1,895 | 2,203 | 16.3% | 868 |
+| With notes | 1,500 | 91200003 | 1,827 | 1,924 | 5.3% | 27 |
+| | 2,400 | 91200004 | 1,876 | 1,948 | 3.8% | 102 |
+| | 2,400 | 91200005 | 2,054 | 2,020 | -1.7% | 109 |
+
+**The mean is 2.5%, but one pair of the three was over 5%.** Ed25519's own runs differ by more than that, so a private build counted the signatures in the last two hybrid runs.
+Of about 100,000 searches, 6,321 and 5,160 signatures came that the request had not named. Only 376 and 345 of them were sent, which is **0.6% of the searches' bytes**. Names alone would have cost about 10%.
+The machine was less busy after the first pair, so no run with notes had a median wait near a second. The number of copies follows heads and connections, and not the wait.
+
+Our first attempt gave the generator and the nodes the same two cores. It showed 1.1% and 4.2% with notes, but 1.1% without them too. Its lookups waited in the generator, before they had named any signature, so it tested nothing.
 
 A batch has each signature once, by the same cut. Snappy alone would leave about 120 bytes of copy instructions in each result. A monitoring device still gets one for each batch, so its bytes rose from 12 kB to 15-17 kB.
 A phone that calls a server over HTTP gets the whole signature with each new head, as it must.
 
 Between nodes, a question leaves the signature out, and the holder takes it from its latest two heads. For an older head it refuses, and is asked again with the signature. The answer to a part of a batch leaves it out too.
-I first considered proving with a blank and filling it in afterwards, but blanks could then have reached the shared caches of results. The answer to a forwarded lone lookup still carries it.
+I first considered proving with a blank and filling it in afterwards, but blanks could then have reached the shared caches of results. The answer to a forwarded lone lookup still carries it. Those bytes pass between nodes, so none of the figures above has them.
 
 ## Recovery keys
 
