@@ -133,7 +133,7 @@ func (c *call) include(q *query.Query) {
 // It is not judged by that refusal, or a token at the end of its life could have every server passed over.
 func (c *call) forward(ctx context.Context) (*api.Reply, error) {
 	c.class = classify(c.traits)
-	hedge := c.isHedged() && !c.table.Load().crowded(c.Host.Uptime())
+	hedge := c.isHedged()
 	for {
 		err := c.peers().Scatter(ctx, rpc.Job{
 			Patience: patiences[c.class], Split: c.choose, Call: c.send, Hedge: hedge, LeastHedge: c.leastHedge(), HedgeAbroad: hedge && c.Region != "",

@@ -97,7 +97,7 @@ func (l *log) lateBelow() kt.Size {
 	return min(l.mark.Load().aged, max(kt.Size(l.latest.Load())+1, lateHeads)-lateHeads)
 }
 
-// table is one revision's Shares, as URLs. Only its crowding changes.
+// table is one revision's Shares, as URLs. It is never changed.
 type table struct {
 	bits    epoch.Bits
 	servers []string
@@ -105,8 +105,6 @@ type table struct {
 	all     ring
 	holders [][]string // by partition
 	trails  bool       // see Shares.Trails
-
-	*crowding
 }
 
 // ring is a list twice over, so that each rotation of the list is a slice of it.
@@ -131,7 +129,7 @@ func newTable(s *Shares) *table {
 		}
 		t.holders = append(t.holders, urls)
 	}
-	t.all, t.crowding = newRing(t.servers), newCrowding(t.servers)
+	t.all = newRing(t.servers)
 	return t
 }
 
@@ -164,20 +162,14 @@ func (l *log) tiers(hash *epoch.LabelHash, held kt.Size, popular bool, class *rp
 	}
 	holders := route.AppendPreferred(room.holders[:0], t.holders[t.bits.OfLabel(*hash)], t.bits, hash, shift)
 	others := rpc.Tier{Nodes: t.all.from(binary.BigEndian.Uint32(hash[4:]) + uint32(l.Order)), Class: class}
-	now := l.Host.Uptime()
-	full := class.Timed && l.Full != nil && l.Full(holders[0])
-	if full {
-		t.noteFull(holders[0], now)
-	}
-	spills := !class.Timed || !t.crowded(now)
 	if class.Timed && t.trails && !popular && len(holders) > 1 {
-		return append(room.tiers[:0], rpc.Tier{Nodes: holders[:1], Class: class, Spills: true}, rpc.Tier{Nodes: holders[1:], Class: class, Spills: spills}, others)
+		return append(room.tiers[:0], rpc.Tier{Nodes: holders[:1], Class: class, Spills: true}, rpc.Tier{Nodes: holders[1:], Class: class, Spills: true}, others)
 	}
-	if full {
+	if class.Timed && l.Full != nil {
 		first := max(slices.IndexFunc(holders, func(url string) bool { return !l.Full(url) }), 0)
 		holders[0], holders[first] = holders[first], holders[0]
 	}
-	return append(room.tiers[:0], rpc.Tier{Nodes: holders, Class: class, Spills: spills}, others)
+	return append(room.tiers[:0], rpc.Tier{Nodes: holders, Class: class, Spills: true}, others)
 }
 
 // tierRoom is the memory for one result of tiers.
