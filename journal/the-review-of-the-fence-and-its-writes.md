@@ -50,3 +50,10 @@ The sets and the stored lists are shifted in one statement with one limit, paddi
 Leaving out one more epoch fails four tests.
 
 Twelve fresh seeds of every seeded simulation passed with all four changes in.
+
+## A second reading of the longer hold (a0c6f314)
+
+Another model read that fix, and found nothing wrong. Holds only limit the fence, so no answer depends on their length. At every period a hold now lasts half as long as movers may disagree, as it already did at a second or more.
+
+We simulated 300 labels at 15 a second with two movers, at periods of 50 ms, 100 ms and 1 s, with one seed each. Killing either mover changed the rest of the move's 17 to 18 s by under 0.1 s, and the final checks passed.
+With both killed, the fence went on by 10% of the labels, which is 2 s of its pace, and then stood. So at a short period a dead last mover leaves as many labels frozen as it does at 1 s.
