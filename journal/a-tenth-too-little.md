@@ -38,7 +38,7 @@ These are five-second profiles of three servers. The earlier ones are from 60% m
 4. That queue keeps a search for 500 ms, and its caller gives up after 400 and may ask again. About 30,000 lookups were missed as such a call timed out, and 49,000 for lack of a place for one.
 5. Stand-ins that do borrow take the voters' last idle time.
 
-Each such search takes the time of two servers, and smaller packets. Borrowing itself took under 1% of a lookup server's time.
+Each such search takes the time of two servers, and smaller packets. Borrowing itself took about 1% of a lookup server's time.
 Heads stayed about 2 s old, so the log was not what updates waited for. We suspect the full voters, of which one was already not ready, but have no profile of them. We did not count phones' retries.
 
 ## What did not reproduce it
@@ -70,7 +70,7 @@ The drill has two edges and not eight, no move, no dead server, idle voters, and
 
 | Option | Verdict |
 | --- | --- |
-| 1. An edge neither hedges nor spills while most servers' windows have been full in the last 2 s. | Built in LOST, and taken out. Over whole runs, searches that called another server fell from 1.5% to 0.7%. No gain in answers showed, and it gives up the hedge past a server that dies. |
+| 1. An edge neither hedges nor spills while most servers' windows have been full in the last 2 s. | Built in 83848fc0, and taken out. Over whole runs, searches that called another server fell from 1.5% to 0.7%. No gain in answers showed, and it gives up the hedge past a server that dies. |
 | 2. The edge marks a search as meant for a stand-in, which borrows or refuses, and never passes it to a holder. | Not built, and our choice. It removes steps 2 to 4, where option 1 guesses when they do harm. It needs a flag in the pipeline's request. The voters' budget then bounds the spill, and it must be small enough for voters that are nine tenths busy. |
 | 3. Servers grant each other windows. | Not built. It also covers phones that have no edge, but the stand-in still pays for each search that it holds. |
 | 4. A search that was passed on waits for less than its caller does. | Not built. It is small and ends the retries of step 4, but we had no run to judge it by. |
