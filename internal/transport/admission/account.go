@@ -20,6 +20,8 @@ const (
 	// In a long log one phone's sync or monitoring takes tens of milliseconds, in several requests. So those
 	// classes allow longGrace more of that share, or a phone's later requests would wait behind everyone's first.
 	longGrace = 30 * time.Second
+	// longestStay is the work after which a request no longer keeps its place. Those behind it must still begin within their patience.
+	longestStay = 240 * time.Millisecond
 	// longestInterval keeps the arithmetic of an absurdly low rate from overflowing.
 	longestInterval = 24 * time.Hour
 	// mostNames is how many of one token's callers are remembered between their connections.
@@ -141,12 +143,13 @@ func (a *Account) hasQueue(class Class, now time.Duration) bool {
 
 // queueOf returns the leaf for some work. A sync or monitoring stays in the one where it began, though its own work may make its
 // account heavy. It would otherwise make way for every new request, and a busy server would begin them all and finish none in time.
+// Its place is settled only once it has begun, since a token's burst joins a queue before any of it has been charged.
 func (s *Scheduler) queueOf(w *waiter, now time.Duration) *queue {
 	t := w.ticket
-	if t == nil || !w.class.isLong() {
+	if t == nil || !w.class.isLong() || !t.begun.Load() || t.used > longestStay {
 		return s.chooseQueue(w, now)
 	}
-	if t.home == nil || t.homeClass != w.class || !t.begun.Load() {
+	if t.home == nil || t.homeClass != w.class {
 		t.home, t.homeClass = s.chooseQueue(w, now), w.class
 	}
 	return t.home

@@ -107,3 +107,33 @@ func TestAPhonesLaterRoundsDoNotWaitBehindEveryonesFirst(t *testing.T) {
 		t.Errorf("a round that was let in took %v", longest)
 	}
 }
+
+// besideOneToken returns what phones' short batches come to while a token with a high rate sends long ones.
+func besideOneToken(t *testing.T, class admission.Class, rate int, d time.Duration, ms int) (short outcome) {
+	t.Helper()
+	c, edge, heavy := newCore(t), edgeToken().Named("edge"), edgeToken()
+	phones := func() error { return c.batch(c.fromPhone(class, edge, phoneToken()), c.Enter, class, 1) }
+	c.run(t, c.offer(50, 2*time.Second, new(outcome), phones))
+	c.run(t,
+		c.offer(rate, d, new(outcome), func() error { return c.batch(c.fromPhone(class, edge, heavy), c.Enter, class, ms) }),
+		c.offer(50, 2*time.Second, &short, phones))
+	return short
+}
+
+// All fifty have joined the phones' queue before their token has used anything.
+func TestOneTokensBurstOfBatchesDoesNotStayAmongThePhones(t *testing.T) {
+	for _, class := range []admission.Class{admission.Sync, admission.Monitor} {
+		if short := besideOneToken(t, class, 10_000, 5*time.Millisecond, 100); short.refused > 0 || short.longest > 250*time.Millisecond {
+			t.Errorf("%v: the phones came to %+v", class, short)
+		}
+	}
+}
+
+// It takes longer than any request may wait.
+func TestOneHugeBatchGetsNoPhoneRefused(t *testing.T) {
+	for _, class := range []admission.Class{admission.Sync, admission.Monitor} {
+		if short := besideOneToken(t, class, 1, time.Second, 2000); short.refused > 0 || short.longest > 300*time.Millisecond {
+			t.Errorf("%v: the phones came to %+v", class, short)
+		}
+	}
+}

@@ -25,8 +25,10 @@ type Ticket struct {
 	begun     atomic.Bool  // it has had that turn
 	held      atomic.Int64
 
-	home      *queue // see queueOf; the scheduler's lock guards it and its class
+	// The scheduler's lock guards these. See queueOf.
+	home      *queue
 	homeClass Class
+	used      time.Duration
 
 	queued, calls stopwatch // see Waited
 }
@@ -66,6 +68,7 @@ func (t *Ticket) meter() *meter { return &t.account.token().shares[t.class.pool(
 
 func (t *Ticket) charge(now, used time.Duration) {
 	if t != nil {
+		t.used += used
 		t.meter().add(now, used, t.account.share(), 0)
 	}
 }
