@@ -61,3 +61,6 @@ They shorten a restart and make an epoch cheaper, but we have not shown that the
 
 Two remedies remain untried. Movers could pass over a voter whose machine also has a lagging one, if the layout said which nodes share a machine. And a voter that is behind could hash several epochs together, though it would then check fewer heads against its own tree.
 Until then, voters of both logs should not share a single core in a move, or the move's rate should be lowered when a voter stops being ready.
+
+A second reading found 6166080f sound. No wake-up is lost, since a waiter takes the signal's channel before it reads the count, and the last writer fires after it has let go.
+A writer that is never idle can now keep a waiter for its whole limit. But all the chunks of one call share one deadline, so that costs a call one second at most, and a write that finds no proof ready makes its own.

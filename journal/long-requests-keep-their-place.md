@@ -36,6 +36,32 @@ Staying alone makes whole calls worse, since a later round then waits apart from
 Lookups and updates choose their queues as before, and the classes' weights are unchanged.
 On real processes, one run each of `bench overload wave`, `syncs` and `monitoring` then cost the bystanders no lookup, at a p99 of 8 to 11 ms.
 
+## A review
+
+**We kept the change, and mended two ways in which one token with a high rate held up everyone's batches.**
+
+- A request's queue was settled when it first joined one. So a token's burst, which joins before any of it is charged, stayed among the phones whole. The queue is now settled once the request has begun.
+- A request kept its place however long it took. Now it does for 240 ms of work. A token of the default rate never gets that far: past its share, at about 110 ms, its turns count as background work.
+
+On the simulated core, phones sent 250 batches of 1 ms in 5 s beside each load. These are the refused ones, and the longest wait of the others.
+
+| Beside | Class | Before 1f5da90c | With it | Mended |
+| --- | --- | ---: | ---: | ---: |
+| One token's burst of fifty batches of 100 ms | Monitoring | 0, 6 ms | 0, 1,346 ms | 0, 182 ms |
+| One token's batch of 800 ms each second | Syncs | 0, 11 ms | 21, 401 ms | 0, 242 ms |
+| Fresh tokens' batches of 100 ms, at half the capacity | Syncs | 0, 7 ms | 0, 101 ms | The same |
+| Those at one and a half times the capacity | Syncs | 0, 10 ms | **133**, 386 ms | The same |
+| The same | Monitoring | 0, 10 ms | **85**, 1,436 ms | The same |
+| Fresh tokens' batches of 20 ms, at one and a half times | Syncs | 27, 1,232 ms | 24, 309 ms | The same |
+| One default token's flood, where lookups take 70% | Syncs | 0, 7 ms | 9, 401 ms | The same |
+
+**So in a flood of long batches under fresh tokens, short ones are now refused about as often as long ones, or more.** The server cannot tell such a flood from the phones of a grown log, so we left that.
+Lookups that took 70% of the core lost nothing in any of four loads, and took 1 ms.
+
+On real processes, `bench overload wave`, `syncs` and `monitoring` cost the bystanders no lookup with 6a3b3bcd, with the change, or with the mended one.
+The wave's phones got 213 and 216 answers a second with the first, 208 with the second, and 92, 229 and 223 with the third. The 92 came at a load average of 95, when the phones got only 62 with no lookups beside them.
+Those logs are young, so this shows no harm, and cannot show the gain.
+
 ## What is left
 
 **The fix has not run on the grown log.** The model shows the defect that the dumps show, but it never fell to no calls at all, so there may be more.

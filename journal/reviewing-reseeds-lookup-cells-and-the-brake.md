@@ -49,6 +49,10 @@ it sets one field, which skips only the new refusals, and `brake_test.go` runs w
 - A sealed log's cells can still go with no receipt and no override, by `init --lost` once its replicas are stopped. That is the way out for a log that is really lost, and no receipt records it.
 - A file named `local.toml` in the folder is all that marks a trial.
 
+A later reading found c7579ab7 sound: what is recorded cannot differ from what was checked. The head that replaces the draft's is parsed from the same bytes by which `accept` judged its size and root.
+It is put in before the brake, the evidence and the record, which all use that one receipt. Statements cover the size and root, and neither they nor an override cover the head's signature.
+The notice of efe06b1d is right too, though `--json` leaves it out. A script must compare the override that is printed.
+
 ## The stamp
 
 We only read this. The draft lets a log derive openings from a secret, if others cannot tell them from random ones and an erased one cannot be recovered. Both hold.

@@ -14,3 +14,6 @@ This is a second reading of [stripes](stripes.md) and [the edge's first holder](
 | The first holder is distant | It is passed over while a near holder is up. Two near holders then divide its labels by their waits, so both cache them. |
 | The first holder is paused or slow | It is hedged after 40 ms, and left once it is far slower than the other near ones. If it is its region's only holder, it is left at 1.5 s, where it was 1 s. |
 | Lookup servers | **A log with both lookup servers and lookup cells told edges that its servers cache trails,** although phones go to the lookup servers. Those then lost the choice by waits and by full windows, and were hedged late. Mended. |
+
+Both fixes have since had a reading of their own, and are sound. In fac39e5c every index is taken modulo a count that is now at most the number of cells, and stale stripes only steer.
+The condition in 7d6e071a is the one by which `ReadTier` chooses the entrances.
