@@ -124,7 +124,11 @@ func TestRollingUpgrade(t *testing.T) {
 	r.command(later, "erase", "erased-after-the-seal")
 	r.command(later, "monitor", "--device=closer")
 	r.roll(earlier, later, unless("-seq-", sequencersFirst))
-	for _, args := range [][]string{{"cohort", "freeze"}, {"receipt", "record"}, {"receipt", "verify"}, {"retire"}} {
+	record := []string{"receipt", "record"}
+	if *upgradeFrom == "" { // release 0.6.1 has no brake
+		record = append(record, "--override=a test cannot wait for the window")
+	}
+	for _, args := range [][]string{{"cohort", "freeze"}, record, {"receipt", "verify"}, {"retire"}} {
 		r.command(earlier, args...)
 	}
 
