@@ -100,3 +100,8 @@ This is [the earlier comparison](trails-that-check-themselves.md#on-an-idle-mach
 **The ratio is 0.44, for a target of 0.25.** It was 0.66. This drill has one cell that fits its memory, so stripes and the edge's choice play no part, and most of the gain is probably from the cheaper packets.
 The run starts cold, and idle nodes take 0.3 of the 2.5 cores. A warm profile at 2,000 lookups a second for each replica is flat: 20 µs to write packets, 16 in the top, 19 for the ladder and the record, 9 each for the trails and the proof, and 10 for the scrub, which does not grow with the load.
 The target allows 94 µs for everything. Nothing here made the answers shorter: one takes 11 kB in the grown log.
+
+## A fourth run
+
+[Long requests now keep their place](long-requests-keep-their-place.md), which in the simulation lets most begun calls of `Monitor` finish. The simulation never fell to none, as these machines did.
+So we ask them again, at 12,500 lookups a second: does monitoring now finish, and do the lookups hold 60 ms beside it?
