@@ -191,7 +191,7 @@ demo-portable:
 	$(PORTABLE) GOBIN='$(CURDIR)/bin/portable' go install ./cmd/...
 	cd / && '$(CURDIR)/bin/portable/keyferry' demo
 
-MODEL  ?= deploy/fleet/256.toml
+MODEL  ?= deploy/fleet/268.toml
 FACTOR ?= 32
 
 # The scale model. It needs root and 35 GB of disk. See cmd/keyferry-fleet/README.md.

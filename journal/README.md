@@ -165,6 +165,7 @@ Where a later entry changed part of a decision, the row says so.
 | [A crowd of owners](a-crowd-of-owners.md) | Why did returning phones get lookups refused, and which strikes still fail? |
 | [Workers replace the gate](workers-replace-the-gate.md) | What does one fair queue on measured time gain, and which strikes still fail? |
 | [Windows: an excess waits at its edge](windows.md) | How does a server tell an edge how much to send? |
+| [Long requests keep their place](long-requests-keep-their-place.md) | Why did monitoring finish almost nothing? |
 
 ### The move and the seal
 
@@ -339,7 +340,7 @@ These are runs, and what they showed about the design of their day. The more rec
 
 | Entry | The question |
 | --- | --- |
-| [A clean run at full size](a-clean-run-at-full-size.md) | What do 256 cores carry, and what still keeps a run from being clean? |
+| [A clean run at full size](a-clean-run-at-full-size.md) | What kept three runs from being clean, and what does the fourth show? |
 | [Release 0.6.1 at full size](0-6-1-at-full-size.md) | What gave way on 200 cores? |
 | [A quarter of the story](a-quarter-of-the-story.md) | Does the story end by itself, through faults? |
 | [Voters that are short of cache](voters-short-of-cache.md) | Why did small voters read so much? |
@@ -365,6 +366,7 @@ These are runs, and what they showed about the design of their day. The more rec
 | [An eighth of the grown log, with trails](an-eighth-with-trails.md) | What stops 25,000 lookups a second from a grown log? |
 | [The mirror against trails, across machines](mirror-against-trails.md) | Which read tier is cheaper, and where does each win? |
 | [What a moved label costs](what-a-moved-label-costs.md) | Where does a moved label's time go? |
+| [A tenth too little](a-tenth-too-little.md) | Why did one server in seven cost a third of the lookups? |
 
 ## Reviews and checks
 
@@ -415,6 +417,9 @@ All the reviewers and testers were models.
 | [The review of the fence and its writes](the-review-of-the-fence-and-its-writes.md) | Do the changes to the fence and to bulk writes hold? |
 | [Reviewing reseeds, lookup cells and the brake](reviewing-reseeds-lookup-cells-and-the-brake.md) | Can a reseed fork a log, or an override be forged? |
 | [A stranger reads the status page](a-stranger-reads-the-status-page.md) | Can a newcomer name each fault from the page? |
+| [Reviewing the keepers and the first holder](reviewing-the-keepers-and-the-first-holder.md) | Can the cheaper misses give a wrong path? |
+| [A review of the voters' stores, and a voter that never caught up](a-review-of-the-voters-stores.md) | Are the changes to the stores safe, and why did one voter stay behind? |
+| [Reviewing the caches, the roll and the packets](reviewing-the-caches-the-roll-and-the-packets.md) | Do the caches change a verdict, or can a sleeper be lost? |
 
 ## Bugs
 

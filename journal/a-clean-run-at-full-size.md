@@ -149,3 +149,29 @@ Neither slow leader handed over, since their heads were late by under two second
 
 Since run 3 the move's collapse has a fix, a hindered leader hands over, edges send fewer packets, and generators take over each other's sleepers. At a quarter of the size they have missed almost nothing.
 Is the whole story now clean on `268.toml`, and how long does the wave take? The leases now last 30 s in place of 6, and the rest stays as it was.
+
+## Run 4: clean
+
+    deploy/fleet/run.sh --faults story deploy/fleet/268.toml $I data results wave --calm 60s --seed 90040631
+
+Every node and generator ran f8b6e1d5, unpatched, and 40a4e062 had built the past's files. Nobody touched it but to take two profiles in the wave. It ended by itself after 41 minutes and about 370 core-hours.
+**It was clean, once each generator's stalled seconds are left out.** [The manual](../docs/performance.md#the-full-size) has it beside each target.
+
+| | Lookups missed outside stalls and faults | Their p99, ms | With the stalls | Updates missed |
+| --- | ---: | ---: | ---: | ---: |
+| Before the move | 0 of 11.9 million | 56 | 0 | 0 |
+| The move, of 17.6 minutes | 0 of 176 million | 72 | 95,229 | 0 |
+| The wave, of 116.6 s | 0 of 23.0 million | 56 | 74,297 | 0 |
+
+Of the 185,891 lookups that were missed in all, the generators never sent 185,483. All but three fell in a generator's stalled second. Those were 974 of about 39,700, and three generators had six tenths of them.
+One froze for nine seconds at the end of the wave, which we did not explain. The old leader's kill overlapped one such stall. The other faults cost seven lookups between them.
+
+The move held the default pace of 40,000 labels a second from start to end, through all four faults. So it was that limit, and the 30 s of leases, that set its time.
+
+### What this does not show
+
+- **The hosts were kinder than in run 3.** They took 5 to 10% of the servers' time in the move, against 16 to 20%, and no server lost over 40% on average. So the two runs do not measure the fixes against each other.
+- **It is one run.** The quarter-size run shortly before it was not clean: a voter that had fallen behind stopped the log when its peer was killed. That can still happen here.
+- The leases lasted 30 s, and the sequencers had 12 more cores than in run 2. We saw no stall that was long enough to need the longer leases.
+- Generators closed 127,993 sleepers for each other, and did 52,423 steps twice. Without that, the slowest generator would have set the wave's time again.
+- Later commits changed the scheduler's treatment of long batches and the voters' stores. Neither has run at this size.

@@ -1,25 +1,41 @@
 # The round of growth
 
-This round began at 0.6.1 (a4ed8516), leads to 0.7.0, and has four parts. **Two are done.** A part that CI refuses counts too.
+This round began at 0.6.1 (a4ed8516), leads to 0.7.0, and has four parts. **Three are done.** A part that CI refuses counts too.
 
 | Part | Plan | State |
 | --- | --- | --- |
 | 1 | Every known loss and wrong answer, a shorter CI, the early tidying, the scale model, and the first steps of the clean run | Done, but for what is listed below |
 | 2 | The clean run at full size, early. The request path, and trails on replicas. Begin the wave, and keys. | Done, but **neither of two runs was clean** |
-| 3 | The grown log, and the story on fewer cores. Finish keys and daily use. | |
+| 3 | The grown log, and the story on fewer cores. Finish keys and daily use. | Done, with **one clean run on 268 cores**. Neither fewer cores nor the grown log's load was reached. |
 | 4 | A thousand machines, the manual and the last checks | |
 
 ## Start the next part here
 
-**No run is clean yet.** [Two runs at full size](a-clean-run-at-full-size.md) each showed one kind of trouble, and each kind has a fix that has not run at that size. Mend these, and then run again:
+[Run 4](a-clean-run-at-full-size.md#run-4-clean) was clean outside its generators' stalls, with a move of 17.6 minutes and a wave of 117 s. [Where the time goes](where-the-time-goes.md#what-stands-in-the-way) lists what keeps it from 128 cores.
 
-1. A starved leader stands down only after ten seconds, and both logs' leaders may share a machine. Lookups are refused while their log is stalled.
-2. The progress shows no violations, and a run cannot end by itself once a generator's machine is lost.
-3. Run 2 had a wrong answer, from borrowed records. Its fix reads the share when it checks, and not the share with which the epoch was pulled. By reading, that leaves two narrow races while a share changes. Keep the pulled share beside the incoming epoch, which closes both.
+1. **A thousand machines.** Nothing has run on more than 91. Lookup servers of one core cannot hold a mirror, so that run needs [lookup cells](lookup-cells.md), which [fell short at a quarter of the size](mirror-against-trails.md). Rehearse first.
+2. **The last checks.** The outside cases have not run whole in this round. Those that retire a log now need `--override`. The overload drill has had no whole run either, and both need a quiet machine.
+3. **The manual** has grown, and its rewriting has not begun. Named operators have not been begun either.
 
-A run takes about 50 minutes and 440 core-hours. Start it first, since its report comes only at the end.
+A run at full size takes 42 minutes and 370 core-hours, if the move keeps its pace. Four of the build's nine minutes were idle in run 3.
 
-    deploy/fleet/run.sh --faults story deploy/fleet/256.toml $I data results wave --calm 60s --seed FRESH
+    deploy/fleet/run.sh --faults story deploy/fleet/268.toml $I data results wave --calm 60s --seed FRESH
+
+Fresh seeds were taken from 90,000,000 up, so start the next at 100,000,000.
+
+## What the third part changed
+
+| Area | Gain | Open |
+| --- | --- | --- |
+| [The move's pace](a-move-that-stays-fast.md), and [slow leaders](a-starved-leader.md) | 40,000 labels a second throughout, and no missed update | A label is [hardly cheaper](what-a-moved-label-costs.md). A voter that lags still stops updates if its peer fails, since [waiting for it lost](a-move-waits-for-a-straggler.md). |
+| [The wave](the-limit-of-the-wave.md) | 117 s in place of 202, partly since generators share their sleepers | 98 kB and 3.4 ms for a sleeper. The first 35 s wait for the disk. |
+| [Packets](packets-cost-as-much-as-searches.md) | Half as many in a benchmark, and a seventh fewer at full size | A search's own time is unchanged, and its median wait rose by 2 ms on one machine. [One lost server](a-tenth-too-little.md) can cost a third of the lookups. |
+| [Lookup cells](lookup-cells.md) | A read tier with no mirror | It costs [1.4 to 1.7 times the mirror](mirror-against-trails.md), so both stay. Erasure is no cheaper. |
+| [The grown log](an-eighth-with-trails.md) | 22,000 lookups a second from an eighth, where 1,250 had half filled it | The target is 25,000 at 60 ms, with all monitoring. A lookup costs 0.44 of 0.6.1's, for a target of 0.25. |
+| [Status](trouble-is-timed-from-outside.md), [history](who-wrote-a-version.md), [the brake](a-brake-on-retirement.md), [the chart](a-chart-that-survives-changes.md) and [`plan`](sizing-a-cluster.md) | [A newcomer named six faults of six.](a-stranger-reads-the-status-page.md) | Retries count twice in the page's lookups. The changes to the chart have had no second reader. |
+| Safety | [Borrowed records](what-a-share-leaves-out.md) use the share that was pulled. [A reseed](reseeding-behind-a-signed-head.md) keeps a head that only a witness has. [The fence](the-fence-needs-a-live-mover.md) stops with its movers. | |
+
+Reviewers found no wrong answer this time. They found leaders that flapped in two ways, a panic, two changes that slowed a healthy move, and a registrar that could put its own bytes in a receipt.
 
 ## What the second part changed
 
@@ -32,8 +48,6 @@ A run takes about 50 minutes and 440 core-hours. Start it first, since its repor
 | [Updates beside a move](updates-are-not-bulk.md) | A fortieth of the refused writes when epochs fill | Not tried under users' load on real processes |
 | [The wave](a-cheaper-sleeper.md) | 0.75 of 0.6.1's time for a sleeper, and 97 kB at full size in place of 121 | 202 s, for a target of 120. The generator is [no cheaper](a-cheaper-edge.md). |
 | [Signers](keys-in-a-service.md) and [the hybrid suite](hybrid-suite.md) | Both work, and were reviewed | Queued lookups repeat the long signature, which cost 16% more bytes in one starved move. |
-
-Fresh seeds were taken from 78,000,000 up, so start the next at 90,000,000.
 
 ## What the first part changed
 

@@ -36,3 +36,35 @@ The requests' figures leave out the seconds in which their own generator stalled
 - **The move waits,** so its coordination must change before its cost matters.
 - **Lookups are both busy and a tail.** At 257 µs they cost eight times their floor, and the slowest 1% is the slow machines' share.
 - **The wave's last generator sets its time,** as runs 1 and 2 showed, so its sleepers should be spread.
+
+## f8b6e1d5 on 268 cores
+
+This is [run 4](a-clean-run-at-full-size.md#run-4-clean), after those three changes. It is the whole story, and its hosts took about half as much. The shares are up to the time when 90% had finished.
+
+| Phase | Took | Limit, and how it is counted | Half, 90% and the last | Computing, sending, disk, stolen, idle | What they waited for | Why the last were last |
+| --- | --- | --- | --- | --- | --- | --- |
+| The move | 1,054 s | 100 s by processors, as above. The default pace and the leases allow 1,030 s. | One fence, so no tail | Voters 27, 24, 1, 5, 43%. Sequencers 11, 17, 1, 9, 62%. | The default pace, which it held throughout | |
+| The proof of the final head | 11.5 s | 1 s: 2 million at 0.1 ms, a guess at one short proof, on 184 cores | 7.9, 9.0 and 11.5 s | Not measured apart | Old servers read 2.3 GB/s of history meanwhile. | One slower generator |
+| The wave | 116.6 s | 6 s on the servers: 2 million × 0.55 ms on 184 cores. The phones' own checks need 47 s at today's 3.4 ms, on the 144 cores that the generators had left. | 106, 108 and 117 s | Old lookup servers 37, 21, 2, 12, 27%. New ones 51, 23, 0, 6, 20%. Generators 50, 19, 0, 5, 26%. | For 35 s, cold history: 7,000 closed a second, and closings were refused for memory. Then 25,000 a second, with batches queued at the new log's servers, which were 14% idle. | A slower generator: it had 11% idle and 15% stolen, and it froze for nine seconds. |
+| A lookup | 8.3 ms typically, and 69 for the slowest 1% | 3.9 and 38 ms: a bare TLS exchange of the same size and rate, between the same machines | By generator, the typical wait was 7.9, 13 and 42 ms. | In the move, old lookup servers 31, 24, 0, 10, 34%. New ones 22, 17, 1, 6, 54%. Generators 35, 15, 0, 9, 41%. | Mostly the network and the edge's spacing of packets. In the wave a search spent 1.9 ms in a new server. | Slower generators |
+| An update | 0.97 s typically, and 2.3 for the slowest 1% | 0.5 and 1.7 s, as above | | As above | The epoch's end and its head | One that met its label at the fence had a p99 of 4.3 s. |
+| The check of all labels | 330 s | 20 s, as above | 323, 326 and 330 s | Old lookup servers 28, 25, 1, 8, 38%. Generators 17, 8, 0, 5, 70%. | Not traced. The old servers sent 3 GB/s of final records. | No tail |
+
+| Busy cores | Before the move | In the move | Late in the wave | Floor in the move |
+| --- | ---: | ---: | ---: | ---: |
+| Old lookup servers | 45 | 61 | 75 | 6 for both logs |
+| New lookup servers | 3.5 | 28 | 58 | |
+| Voters | 8 | 31 | 10 | 6 with the sequencers |
+| Sequencers and movers | 1.6 | 7 | 3 | |
+
+### What stands in the way
+
+Waits for single requests are now about twice their limits. The cost is not: the move keeps 126 cores busy, for a floor of 12.
+
+| Gap | Measurement | What would close it |
+| --- | --- | --- |
+| A lookup takes 227 µs, for a floor of 30. | Nearly half of an old server's busy time is the kernel and the tunnel, at 100,000 packets a second. [The rest is flat.](packets-cost-as-much-as-searches.md) | Fewer and larger servers, since packets grow with edges times servers |
+| Memory, and not processors, sets the number of old lookup servers. | A third of their time is idle, and each mirrors 17 GB. | A read tier with no mirror, but [trails cost 1.4 to 1.7 times as much](mirror-against-trails.md) at this size |
+| The idle time cannot be taken away. | With a fifth idle, [the loss of one server in seven](a-tenth-too-little.md) cost a third of the lookups. | No passing on of searches while time is short |
+| A moved label takes 730 µs of voters and sequencers, beyond their use before the move. | [Its parts](what-a-moved-label-costs.md) | Not found |
+| The wave's first 35 s are slow, and a sleeper takes 3.4 ms. | Old servers read 58 GB from disk in that time. | Reading history before the seal, and two requests for a sleeper in place of four |
