@@ -2,6 +2,7 @@ package paged
 
 import (
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 // coldDisk drops each cold file from the system's cache as it is mapped, and lists the views by their files' names.
 type coldDisk struct {
 	host.Disk
+	mu    sync.Mutex // for views, since partitions open side by side
 	views map[string][]byte
 }
 
@@ -25,7 +27,11 @@ func (d *coldDisk) Open(name string) (host.File, error) {
 	if err != nil || !strings.HasSuffix(name, ".cold") {
 		return file, err
 	}
-	return coldFile{file, func(view []byte) { d.views[name] = view }}, nil
+	return coldFile{file, func(view []byte) {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.views[name] = view
+	}}, nil
 }
 
 func (f coldFile) Map(length int) ([]byte, error) {
