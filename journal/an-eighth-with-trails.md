@@ -105,3 +105,17 @@ The target allows 94 µs for everything. Nothing here made the answers shorter: 
 
 [Long requests now keep their place](long-requests-keep-their-place.md), which in the simulation lets most begun calls of `Monitor` finish. The simulation never fell to none, as these machines did.
 So we ask them again, at 12,500 lookups a second: does monitoring now finish, and do the lookups hold 60 ms beside it?
+
+**No to both.** We ran bcbf0b23 twice on new machines, first on new files and then again on those, as the third run had been. Neither had a violation.
+
+| | 40a4e062, again on old files | bcbf0b23, new files | bcbf0b23, again on those |
+| --- | ---: | ---: | ---: |
+| Lookups missed outside stalls and faults | 3.5% | 12% | 4.7% |
+| Their median wait, ms | 29 | 72 | 59 |
+| Updates' p99, s | 4.0 | 14 | 6.9 |
+| Calls of `Monitor` that finished a second under load, of 159 | 0 or 1 | 0 | 0 or 1 |
+| Replicas' time that the hosts took | 5 to 7% | Not noted | 13% |
+
+So the queue that the simulation blamed was not the cause here, or not the only one. The machines differed, so this does not show that the change made lookups worse, though it may have.
+**It now has a known cost and no gain on real machines.** Time it alternately with its parent before keeping it.
+The three holders of the third range again had most of the refusals, 170,000 of the 233,000 that edges shed in the first of these runs.

@@ -14,8 +14,9 @@ This round began at 0.6.1 (a4ed8516), leads to 0.7.0, and has four parts. **Thre
 [Run 4](a-clean-run-at-full-size.md#run-4-clean) was clean outside its generators' stalls, with a move of 17.6 minutes and a wave of 117 s. [Where the time goes](where-the-time-goes.md#what-stands-in-the-way) lists what keeps it from 128 cores.
 
 1. **A thousand machines.** Nothing has run on more than 91. Lookup servers of one core cannot hold a mirror, so that run needs [lookup cells](lookup-cells.md), which [fell short at a quarter of the size](mirror-against-trails.md). Rehearse first.
-2. **The last checks.** The outside cases have not run whole in this round. Those that retire a log now need `--override`. The overload drill has had no whole run either, and both need a quiet machine.
-3. **The manual** has grown, and its rewriting has not begun. Named operators have not been begun either.
+2. **Monitoring in a grown log** finishes almost no call, and [the fix that we tried](an-eighth-with-trails.md#a-fourth-run) did not help. Time that change against its parent, and remove it if it gains nothing.
+3. **The last checks.** The outside cases have not run whole in this round. Those that retire a log now need `--override`. The overload drill has had no whole run either, and both need a quiet machine.
+4. **The manual** has grown, and its rewriting has not begun. Named operators have not been begun either.
 
 A run at full size takes 42 minutes and 370 core-hours, if the move keeps its pace. Four of the build's nine minutes were idle in run 3.
 
