@@ -27,16 +27,22 @@ func TestHurriedLabelSeeds(t *testing.T) {
 }
 
 // delayMovers makes half of the movers' writes late by up to some time, and counts their scans of one rank.
+// From their first scan of frozen labels until the first of those, the other half is late too, or the move could end before any update waits.
 func (c *cluster) delayMovers(most time.Duration) (hurried *int) {
 	hurried = new(int)
+	frozen := false
 	c.Net.Delay = func(m sim.Message) time.Duration {
 		var scan protocol.Scan
 		switch {
 		case m.Answer || !slices.Contains(c.machines(c.Layout.Log("old").Movers), m.From):
 		case m.Method == protocol.Frozen.Name && json.Unmarshal(m.Body, &scan) == nil && scan.To == scan.From+1:
 			*hurried++
+		case m.Method == protocol.Frozen.Name:
+			frozen = frozen || !scan.Ahead
 		case m.Method == protocol.Put.Name && c.Chance(0.5):
 			return c.Between(0, most)
+		case m.Method == protocol.Put.Name && frozen && *hurried == 0:
+			return most
 		}
 		return 0
 	}
