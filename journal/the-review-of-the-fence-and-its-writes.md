@@ -57,3 +57,11 @@ Another model read that fix, and found nothing wrong. Holds only limit the fence
 
 We simulated 300 labels at 15 a second with two movers, at periods of 50 ms, 100 ms and 1 s, with one seed each. Killing either mover changed the rest of the move's 17 to 18 s by under 0.1 s, and the final checks passed.
 With both killed, the fence went on by 10% of the labels, which is 2 s of its pace, and then stood. So at a short period a dead last mover leaves as many labels frozen as it does at 1 s.
+
+## A seed that raced nothing
+
+`TestHurriedLabelSeeds` then failed on seed 212 of the usual 300, for having seen no label move out of turn. None of the movers' four writes had drawn a delay, so the labels were frozen for one epoch, and every one moved.
+Writes that draw no delay are now late too, until a label has been hurried. Seeds 0 to 299 and 92100000 to 92100039 pass.
+
+A second reader, a model, traced the old test and found that no update had met a frozen label, so the system owed no hurry. It did not find why no update was judged at those three heads.
+The new test catches a mover that hurries nothing. It passed with a replica that writes to frozen labels, which we think the sequencers' own fence refuses. So it has not been shown to catch a lost update since the change.
