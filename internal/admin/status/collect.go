@@ -122,6 +122,7 @@ type Node struct {
 
 	silent   bool // it did not answer in time, so it may only be slow
 	refuses  bool // it is running, but it or the folder does not accept the other's certificate
+	hungUp   bool // it took the connection, and then reset it
 	entrance bool // phones call it
 
 	// Those that it answered, or nil.
@@ -260,7 +261,7 @@ func ask(ctx context.Context, net rpc.Network, from *layout.Node) *Node {
 	usage, err := deploy.Vitals.Call(ctx, net, n.Name, &rpc.None{}, callLimit)
 	if err != nil {
 		n.Error, n.silent = err.Error(), errors.Is(err, host.ErrTimeout)
-		n.refuses = isOverCertificates(err)
+		n.refuses, n.hungUp = isOverCertificates(err), isHangUp(err)
 		return n
 	}
 	n.Usage, n.PID, n.Data = usage, usage.PID, usage.Data

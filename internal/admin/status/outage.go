@@ -9,6 +9,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"keyferry.example/keyferry/api"
@@ -61,6 +62,11 @@ func isOverCertificates(err error) bool {
 	return untrusted || alert != nil && alert.Op == "remote error"
 }
 
+// isHangUp reports whether a node reset the connection. One that refuses a certificate does so, and the reset can overtake its alert.
+func isHangUp(err error) bool {
+	return errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
+}
+
 // noteShutOut keeps a folder that missed a rotation from calling a sound cluster down. No log counts as working, either.
 func (r *Report) noteShutOut() {
 	var refusing, answering int
@@ -76,7 +82,7 @@ func (r *Report) noteShutOut() {
 	}
 	for _, n := range r.Nodes {
 		n.RestartRisk = shutOut
-		if n.refuses {
+		if n.refuses || n.hungUp {
 			n.State = "refuses-certificate"
 		}
 	}
