@@ -1,7 +1,7 @@
 # An outside check of the promises, backups and regions
 
 A model that wrote none of the product listed the promises of 0.6.0, recorded what phones sent and got while real processes failed, and checked the record.
-On the final code, 698db063, it found no wrong answer, no fork, no lost update and no surviving erased value. One run failed, with the [known](../README.md#known-issues) false warning under `lookup-latest`.
+On the final code, 698db063, it found no wrong answer, no fork, no lost update and no surviving erased value. One run failed, with the [known](../docs/known-issues.md) false warning under `lookup-latest`.
 
 ## Method
 

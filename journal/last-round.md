@@ -11,7 +11,7 @@ Class 1 loses or exposes data, gives a wrong answer or hides a forgery. Class 2 
 
 **Sessions used: 4 of 4.** A first try at the third was cut off before it handed in, and does not count. Its work is here too.
 
-108 of the 109 cases pass, on c2811d86. The one that does not is argued/12. Fresh testers have shown 77 more bugs, and testers of the fixes 106 in or beside those. The [README](../README.md#known-issues) lists the 21 that are open,
+108 of the 109 cases pass, on c2811d86. The one that does not is argued/12. Fresh testers have shown 77 more bugs, and testers of the fixes 106 in or beside those. The [README](../docs/known-issues.md) lists the 21 that are open,
 each with a test that is expected to fail. Ten are class 1.
 
 - **Three were found in the last hour, and no fix has been tried:** [a missing copy after two moves](bugs/a-missing-copy-went-unnoticed-after-two-moves.md), [an erasure in the middle of `Own`](bugs/a-thief-who-kept-writing-outran-the-owner.md#open), which came with a fix of ours,

@@ -6,7 +6,7 @@ The pass was made up to e771368d. The README's known issues have since gained ei
 
 **Method.** For each promise we read today's manual, and found the tests that hold the code to it. We read the code where two pages disagreed, where no test was to be found, and for all of the operator's tools. So "holds" means that the manual still
 says it, that the named tests exist for it, and that no open bug contradicts it. We matched most tests by name, and left running them to CI. So it is no proof: the testers found most of this round's bugs behind such tests. Test names lack their `Test`, and a name in lower case is a script of `internal/cli/testdata`.
-"Known issue" is a row of [the table of known issues](../README.md#known-issues). "Limit" is something that the manual admits, and that no system can do.
+"Known issue" is a row of [the table of known issues](../docs/known-issues.md). "Limit" is something that the manual admits, and that no system can do.
 
 The pass found four faults: `status` passed a log in a crash loop or a full one (O6), `init` did not always ask the nodes (O3), `cohort key` could not be repeated (M11), and the order of updates and lookups was not the documented one (L3). One promise had no test (A6).
 

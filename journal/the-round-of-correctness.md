@@ -4,7 +4,7 @@
 
 This round began at 0.6.0 (3c32d5c0), and has four parts. **All four are done.** An attempt before them was cut off before it handed anything in, and by the round's rules does not count.
 CI refused the first part for [one flaky test](bugs/tests-asked-the-real-name-server.md), so its commits landed with the second.
-[bugs/](bugs/) has each bug's entry, and [the known issues](../README.md#known-issues) describe those that are open.
+[bugs/](bugs/) has each bug's entry, and [the known issues](../docs/known-issues.md) describe those that are open.
 
 ## The 181 cases
 

@@ -2,7 +2,7 @@
 
 [The round of growth](the-round-of-growth.md) has the present state. This page describes the round that led to 0.6.0.
 
-This round began at 0.5.0 (6f6d00aa), had four parts, and ends with 0.6.0. [The known issues](../README.md#known-issues) list the open bugs, and [performance](../docs/performance.md) has each target beside its figure.
+This round began at 0.5.0 (6f6d00aa), had four parts, and ends with 0.6.0. [The known issues](../docs/known-issues.md) list the open bugs, and [performance](../docs/performance.md) has each target beside its figure.
 **The story has ended by itself at [a quarter of its size](a-quarter-of-the-story.md), and never at full size.** The grown log misses its lookups' target by far, and the overload drill failed 6 of its 54 strikes.
 
 ## Done

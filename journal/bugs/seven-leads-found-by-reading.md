@@ -1,6 +1,6 @@
 # Seven leads found by reading
 
-Reviews left seven suspicions with no test. We wrote a test for each, and all seven were true. Three had a small fix. The other four are [known issues](../../README.md#known-issues), since a fix would change a stored format or a safety rule.
+Reviews left seven suspicions with no test. We wrote a test for each, and all seven were true. Three had a small fix. The other four are [known issues](../../docs/known-issues.md), since a fix would change a stored format or a safety rule.
 
 ## Fixed
 

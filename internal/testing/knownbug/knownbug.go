@@ -1,7 +1,7 @@
 // Package knownbug marks a test as expected to fail, because it shows a bug that is still open.
 //
 // Write the test as if the bug were fixed, make one of these calls its first line, and name the test in
-// the README's known issues. The fix then removes that line. To see the failure itself, set KEYFERRY_SHOW_BUGS=1.
+// docs/known-issues.md. The fix then removes that line. To see the failure itself, set KEYFERRY_SHOW_BUGS=1.
 package knownbug
 
 import (
@@ -42,7 +42,7 @@ func expect(t *testing.T, symptom string, always bool) {
 	case strings.Contains(output, "--- SKIP: "+t.Name()+" "):
 		t.Skip("the known bug's test skipped itself")
 	case always:
-		t.Fatal("the known bug no longer shows: remove this mark, and its row in the README's known issues")
+		t.Fatal("the known bug no longer shows: remove this mark, and its row in docs/known-issues.md")
 	}
 	t.Skipf("known bug, which did not show in this run: %s", symptom)
 }

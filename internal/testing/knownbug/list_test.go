@@ -21,7 +21,7 @@ func TestTheKnownIssuesListExactlyTheMarkedTests(t *testing.T) {
 		}
 		return found
 	}
-	listed := names(regexp.MustCompile("(?m)`(Test\\w+)` \\|$"), "README.md")
+	listed := names(regexp.MustCompile("(?m)`(Test\\w+)` \\|$"), "docs/known-issues.md")
 	var marked []string
 	mark := regexp.MustCompile(`func (Test\w+)\(.*\n(?:\t.*\n)*?\tknownbug\.Expect`)
 	err := fs.WalkDir(root, ".", func(path string, entry fs.DirEntry, err error) error {
@@ -36,6 +36,6 @@ func TestTheKnownIssuesListExactlyTheMarkedTests(t *testing.T) {
 	slices.Sort(listed)
 	slices.Sort(marked)
 	if err != nil || !slices.Equal(listed, marked) {
-		t.Errorf("README.md names\n%v\nbut the marked tests are\n%v (%v)", listed, marked, err)
+		t.Errorf("docs/known-issues.md names\n%v\nbut the marked tests are\n%v (%v)", listed, marked, err)
 	}
 }
