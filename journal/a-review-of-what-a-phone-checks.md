@@ -66,7 +66,7 @@ a restart and from the archive, and that is restored.
 
 ## Four limits, tried once more
 
-Each is now under [Where the promises end](../docs/security.md#where-the-promises-end), with a test of what holds instead.
+Each is now under [Where the promises end](../docs/security.md#assumptions), with a test of what holds instead.
 
 | Limit | What we considered | Why it fails |
 | --- | --- | --- |

@@ -60,7 +60,7 @@ answer, with the same stored duties, had its app called `Refresh` first.
 5. **It ends.** A seal is taken in place of other answers only by a round that did not know of it, so once for each log. After that the same reply is a proof that fails.
 
 The phone no longer sees that label's tombstone, so it does not check `copied_by` for it. No phone that knew of the seal ever did, and a log could always tell a phone of its seal. The owner checks that
-its copy came before the record, and [that is what protects the contact](../docs/security.md#why-a-move-hides-nothing).
+its copy came before the record, and [that is what protects the contact](../docs/specification.md#why-a-move-hides-nothing).
 
 Two smaller changes leave out questions whose answers the phone has anyway. An ownership from the first entry begins with the VRF proof of version 0, which `owner-init` returned and the search in the same round
 also holds. And in that round the phone asks for one next version and not four. It is current only once it knows of as many versions as the search shows, as before, and asks for the rest in the round that follows.

@@ -218,7 +218,7 @@ func TestAnUnsignedNoticeEndsNoLog(t *testing.T) {
 	d.run(0, "vouch", "old", size)
 }
 
-// Nothing within reach has outlived the restore, so the word is taken. See "Restores and clones" in docs/security.md.
+// Nothing within reach has outlived the restore, so the word is taken. See "Assumptions" in docs/security.md.
 func TestAFalseWordIsExposedByThePhoneThatHoldsALostHead(t *testing.T) {
 	d := startRecoveryDrill(t)
 	d.backUp()

@@ -42,7 +42,7 @@ The entry's first fix left this. Where nodes run elsewhere, their bundles in the
 since `init` already refuses to put a sequencer back whose bundle holds it. A removal that is cut short leaves a damaged folder or none, and neither starts a log. The helper for storage, a model, read the change and its tests, and accepted them.
 
 **What is left.** A copy of a first bundle that is kept elsewhere, and the bundles of a log that is still in the file. Any cell or witness with a head halts such a start. If all of them are emptied too, nothing tells it from the first start.
-That is a restore of the whole log, [where the promises end](../../docs/security.md#where-the-promises-end).
+That is a restore of the whole log, [where the promises end](../../docs/security.md#assumptions).
 
 **Test.** `TestARemovedSequencersBundleCannotStartItsLogAfresh`. The entry's first test now puts the empty logs back, as an earlier release leaves them.
 

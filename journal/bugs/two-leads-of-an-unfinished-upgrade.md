@@ -22,4 +22,4 @@ vouches for it while every node that has the recovery's note is down.
 | **State the limit** | Chosen. |
 
 In both cases, everything that the log or the colleague can reach is as it would be with no recovery. So no rule can stop the log there and still let it run in an ordinary outage.
-The loss is not hidden: a phone's head beyond the notice's end is reported as lost, as after any recovery from a backup. [Security](../../docs/security.md#where-the-promises-end) states the limit.
+The loss is not hidden: a phone's head beyond the notice's end is reported as lost, as after any recovery from a backup. [Security](../../docs/security.md#assumptions) states the limit.

@@ -10,7 +10,7 @@ import (
 
 // How a device gets from one log to the next. Three reserved labels link them: the old log names
 // its successor, then declares itself sealed (seal.go), and the successor records its final head
-// (final.go). docs/security.md says why that leaves a dishonest log nowhere to hide.
+// (final.go). docs/specification.md says why that leaves a dishonest log nowhere to hide.
 
 // Successor makes sure that the device knows the log after one that has spoken of it.
 func Successor() Task {
