@@ -39,12 +39,16 @@ LONG_TIMED_JOBS     = test-interrupted-recovery test-default-shape
 LONG_COMPUTING_JOBS = test-portable-race $(call shards,race,6,$(HEAVY)) $(call shards,checkptr,6,$(SIM)) \
 	$(call shards,plain,6,./internal/transport/admission)
 
-.PHONY: build check check-computing check-seed test test-timed test-computing test-modules test-portable test-portable-race test-long test-long-timed \
+.PHONY: build reference check check-computing check-seed test test-timed test-computing test-modules test-portable test-portable-race test-long test-long-timed \
 	test-long-computing test-interrupted-recovery test-default-shape lint test-sdk test-outbox test-s3 test-vault test-softhsm test-chart last-release \
 	test-upgrade test-upgrade-next test-phones test-traces test-planted-client test-planted-sim test-seeds bench-once bench-stores bench-others demo demo-portable model sim-long
 
 build:
 	go build -tags release -o bin/ ./cmd/...
+
+# Rewrites docs/reference.md from the commands, settings, metrics and alerts. A test fails while the page is stale.
+reference:
+	go test ./cmd/keyferry -run ReferenceIsCurrent -update
 
 # For use before each commit: the unit tests with no race detector, one seed of the simulation, and one move on a real cluster.
 # It leaves out the tests of the two stores, which take minutes to fail each disk operation in turn.

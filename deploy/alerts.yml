@@ -1,6 +1,6 @@
 # Example Prometheus rules. They assume the default period of one second, and a scrape job
 # named keyferry. Deployments that share a Prometheus must differ in the label namespace.
-# docs/operations.md says what to do about each alert.
+# Each alert's description says what to do about it. `make reference` copies the alerts to docs/reference.md.
 groups:
   - name: keyferry
     rules:
@@ -44,6 +44,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "No node answers Prometheus: all are down, or it has no targets."
+          description: "Check the targets of Prometheus, the nodes' `metrics` addresses, and any pending pods."
 
       - alert: KeyferryLogDown
         expr: keyferry:expected_nodes{role="replica"} unless on (namespace, log) keyferry_node_ready{role="replica"} == 1
@@ -51,6 +52,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "No replica of log {{ $labels.log }} is ready, so its lookups fail."
+          description: "Start the log's replicas."
 
       - alert: KeyferryLogWaiting
         expr: keyferry_sequencer_waiting == 1
@@ -58,6 +60,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} signs nothing, since it waits for its witnesses, or cannot rule out a later head after a cold start."
+          description: "`keyferry status` says what the log needs from its witnesses, or for its cold start."
 
       - alert: KeyferrySignerTrouble
         expr: keyferry_sequencer_signer_trouble == 1
@@ -65,6 +68,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The signer of {{ $labels.instance }} is slow, absent or wrong, so that sequencer cannot lead well."
+          description: "`keyferry status` says what is wrong with the signer. The lead goes to a sequencer whose signer works. If none does, updates wait and lookups go on."
 
       - alert: KeyferryHeadTooOld
         expr: keyferry:stale_log
@@ -72,6 +76,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "No replica of log {{ $labels.log }} has a recent head, so no update is being saved."
+          description: "Check that the log has a leader, and a majority of voting cells in which every replica is ready."
 
       - alert: KeyferryReplicaLag
         expr: (keyferry:head_age_seconds > 10 unless on (namespace, instance, log) keyferry:sealed == 1) unless on (namespace, log) keyferry:stale_log
@@ -79,6 +84,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }} is behind the other replicas."
+          description: "Check the replica's disk, processor and link."
 
       # A rebuild at start-up is over before the first scrape, so the count never rises: it starts above zero.
       - alert: KeyferryRootMismatch
@@ -92,12 +98,14 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} had to copy its data from another cell."
+          description: "Unless you emptied the replica, its log says why. Replace a disk that is damaged twice."
 
       - alert: KeyferryHaltedOrForked
         expr: keyferry_sequencer_halted == 1 or keyferry_replica_forked == 1 or keyferry_witness_forked == 1
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} holds or was shown a head that the log lacks."
+          description: "Wipe nothing. docs/operations.md says what to do when the log halts."
 
       - alert: KeyferryMoveStalled
         expr: keyferry_sequencer_fenced_ratio > keyferry_sequencer_swept_ratio and changes(keyferry_sequencer_swept_ratio[1m]) == 0 and keyferry_sequencer_leading == 1
@@ -105,6 +113,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Labels are frozen and not moving, so their owners cannot update them."
+          description: "Check that a mover runs and that the new log is up."
 
       - alert: KeyferrySealUnfinished
         expr: max by (namespace, log) (keyferry_replica_seal_unrecorded{log=""} * on (namespace, instance) group_left (log) keyferry:node) == 1
@@ -112,6 +121,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Log {{ $labels.log }} has not recorded the final head of the sealed log before it, so no account can be made."
+          description: "Check that both logs are up, and the old log's auditor. `keyferry migrate seal` says what is missing."
 
       - alert: KeyferryDiskLow
         expr: keyferry_node_disk_free_bytes < 2 * 1024 ^ 3 or predict_linear(keyferry_node_disk_free_bytes[6h], 3 * 86400) < 0
@@ -119,6 +129,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }} has under 2 GiB of disk free, or will have none in three days."
+          description: "See what fills the disk. Add disk, or add replicas to the cell."
 
       - alert: KeyferryDiskFullSoon
         expr: keyferry_node_disk_days < 0.25
@@ -126,6 +137,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The disk of {{ $labels.node }} will be full within six hours at the recent rate."
+          description: "See what fills the disk. Add disk, or add replicas to the cell."
 
       # These wait, since an import or a move fills things at a rate that does not last.
       - alert: KeyferryDiskFilling
@@ -133,7 +145,8 @@ groups:
         for: 1d
         labels: {severity: ticket}
         annotations:
-          summary: "The disk of {{ $labels.node }} will be full in {{ $value | humanizeDuration }}."
+          summary: "The disk of {{ $labels.node }} will be full within 14 days, in {{ $value | humanizeDuration }}."
+          description: "See what fills the disk. Add disk, or add replicas to the cell."
 
       # Leaving a log takes a move, and its seal waits for over a window.
       - alert: KeyferryLogFilling
@@ -141,7 +154,8 @@ groups:
         for: 1d
         labels: {severity: ticket}
         annotations:
-          summary: "Log {{ $labels.log }} will be full in {{ $value | humanizeDuration }}, and then saves no update."
+          summary: "Log {{ $labels.log }} will be full within 60 days, in {{ $value | humanizeDuration }}, and then saves no update."
+          description: "Move the directory to a log with more `partition_bits`."
 
       - alert: KeyferryLookupDiskLow
         expr: keyferry_lookup_held_bytes > 0.9 * keyferry_lookup_budget_bytes
@@ -149,6 +163,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The lookup server at {{ $labels.instance }} has filled nine tenths of its disk, and passes every request on once that is full."
+          description: "Give the server more disk, or add lookup servers so that each holds fewer values."
 
       - alert: KeyferryNoLookupServer
         expr: >-
@@ -158,6 +173,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "No lookup server{{ with $labels.log }} of log {{ . }}{{ end }} is ready, so phones that know only those are refused."
+          description: "Start the lookup servers."
 
       # One series for both states, so that a node which goes from one to the other does not restart the wait.
       - alert: KeyferryNodeDown
@@ -169,6 +185,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} is down or not ready."
+          description: "Read the node's log, and restart or replace the node before another fails."
 
       - alert: KeyferryNodeMissing
         expr: >-
@@ -178,19 +195,22 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Prometheus has not found every {{ $labels.role }}{{ with $labels.log }} of log {{ . }}{{ end }}."
+          description: "Check the targets of Prometheus, the nodes' `metrics` addresses, and any pending pods."
 
       - alert: KeyferryConfigRefused
         expr: keyferry_node_config_refused == 1
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.node }} cannot take up its config/, and runs on its last good revision."
+          summary: "{{ $labels.node }} cannot take up its config/, and runs on its last good config revision."
+          description: "`keyferry status` says why. Copy the node's config/ again, with the right owner."
 
       - alert: KeyferryCrashLoop
         expr: changes(process_start_time_seconds{job="keyferry"}[30m]) >= 3
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} has restarted at least three times in half an hour."
+          description: "Read the node's log, and restart or replace the node before another fails."
 
       - alert: KeyferryWitnessDead
         expr: >-
@@ -200,6 +220,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.node }} is down or no longer follows log {{ $labels.log }}."
+          description: "Start the witness or mend its link, and restart no other witness meanwhile. Updates stop if most witnesses are down."
 
       - alert: KeyferryWitnessUnwatched
         expr: >-
@@ -210,6 +231,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Log {{ $labels.log }} has a witness that Prometheus has not heard from."
+          description: "Check the targets of Prometheus, the nodes' `metrics` addresses, and any pending pods."
 
       # The replicas report this, since the auditor's own metrics belong to another organisation.
       - record: keyferry:audit_lag_seconds
@@ -224,20 +246,23 @@ groups:
         for: 1m
         labels: {severity: ticket}
         annotations:
-          summary: "The auditor of log {{ $labels.log }} is {{ $value | humanizeDuration }} behind."
+          summary: "The auditor of log {{ $labels.log }} is over five minutes behind: {{ $value | humanizeDuration }}."
+          description: "Get the auditor running before `max_auditor_lag` has passed. If it is gone for good, stop the log and recover it, since it can no longer be sealed."
 
       - alert: KeyferryAuditExpires
         expr: keyferry:audit_lag_seconds > keyferry:audit_max_lag_seconds / 4
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "The auditor of log {{ $labels.log }} has used a quarter of its greatest lag. At all of it, the log refuses every phone."
+          summary: "The auditor of log {{ $labels.log }} is a quarter of max_auditor_lag behind. Once it is max_auditor_lag behind, the log refuses every phone."
+          description: "Get the auditor running before `max_auditor_lag` has passed. If it is gone for good, stop the log and recover it, since it can no longer be sealed."
 
       - alert: KeyferryAuditRefused
         expr: increase(keyferry_auditor_refusals_total[15m]) > 0
         labels: {severity: page}
         annotations:
           summary: "The auditor {{ $labels.instance }} was shown entries that break the rules, or a fork."
+          description: "The auditor's log names a replica. If the auditor refuses every replica, the log has misbehaved, so wipe nothing."
 
       # Bulk work is refused first and by design, so only what a phone waits for counts.
       - alert: KeyferryOverloaded
@@ -246,6 +271,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} keeps refusing lookups, updates or connections."
+          description: "Add servers if phones see refusals. If they see none, one token is past its share."
 
       # An edge times its servers from outside. A server's own timers miss its pauses, so those are counted apart.
       - record: keyferry:answers:rate5m
@@ -258,6 +284,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "At {{ $labels.instance }}, {{ $value | humanizePercentage }} of searches take over 250 ms."
+          description: "`keyferry status` names the cause, and so do the slow requests in the log of that edge or server."
 
       - alert: KeyferryUpdatesSlow
         expr: >-
@@ -266,6 +293,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "At {{ $labels.instance }}, {{ $value | humanizePercentage }} of updates take over 2.5 s."
+          description: "`keyferry status` names the cause, and so do the slow requests in the log of that edge or server."
 
       # A search that timed out or was refused is no answer, so the histogram lacks it.
       - alert: KeyferryLookupsFail
@@ -276,6 +304,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} cannot answer over 1% of its searches."
+          description: "`keyferry status` names the cause, and so do the slow requests in the log of that edge or server."
 
       - alert: KeyferryServerStalls
         expr: rate(keyferry_node_stalled_seconds_total[5m]) > 0.05
@@ -283,6 +312,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} cannot run for {{ $value | humanizePercentage }} of the time, and its requests wait meanwhile."
+          description: "Look for a stop signal, a container's processor limit, swapping or a busy host. End the cause, or move the server."
 
       - alert: KeyferryServerSlow
         expr: avg by (namespace, server) (avg_over_time(keyferry_edge_server_slow[5m])) > 0.25
@@ -290,6 +320,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The edges find {{ $labels.server }} slow or dead."
+          description: "The edges use other servers meanwhile. Check that server's machine and network."
 
       # A node forgets the last backup when it restarts, and Prometheus does not. A deployment has 26 hours to make its first.
       - alert: KeyferryBackupMissed
@@ -299,6 +330,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "No backup has succeeded for 26 hours."
+          description: "Run the backup by hand, and read its error."
 
       # As with nodes, an edge or a publisher that is no target has no series at all.
       - alert: KeyferryNoEdge
@@ -309,6 +341,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "No edge is ready, or Prometheus has none as a target. Phones that know only the edges reach no log."
+          description: "Start the edges, and check that Prometheus has them as targets. If you removed them on purpose, the alert ends after a day."
 
       - alert: KeyferryNoPublisher
         expr: group by (namespace) (last_over_time(keyferry_publisher_ready[1d])) unless on (namespace) keyferry_publisher_ready == 1
@@ -316,6 +349,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "No publisher is ready, so the account service's changes do not reach the directory."
+          description: "Start a publisher, and check `keyferry status` and the publisher's route to the replicas."
 
       - alert: KeyferryRowsUnsaved
         expr: sum by (namespace, instance) (rate(keyferry_publisher_rows_total{op="publish", outcome="retry"}[2m])) > 0
@@ -323,6 +357,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The publisher {{ $labels.instance }} keeps failing to save rows."
+          description: "Start a publisher, and check `keyferry status` and the publisher's route to the replicas."
 
       - alert: KeyferryTokenKeysStale
         expr: keyferry_tokens_keys_age_seconds > 900
@@ -330,12 +365,14 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} cannot fetch the identity provider's keys, and refuses phones' tokens once they are an hour old."
+          description: "Check the URL in `tokens.keys`, and the node's route to it. If it stays unreachable, give the keys in a file instead."
 
       - alert: KeyferryCertificateExpires
         expr: keyferry_node_certificate_expiry_seconds - time() < 30 * 86400
         labels: {severity: ticket}
         annotations:
           summary: "The certificate of {{ $labels.node }} expires within 30 days."
+          description: "Run `keyferry rotate certificates`, and copy each node's config/."
 
       # Public authorities' certificates are renewed with about 30 days left, so this waits longer.
       - alert: KeyferryWebCertificateExpires
@@ -343,18 +380,21 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The certificate that {{ $labels.node }} shows to phones expires within 14 days."
+          description: "Replace the node's config/web.pem. If it has none, run `keyferry rotate certificates`."
 
       - alert: KeyferryOtherFinalHead
         expr: increase(keyferry_registrar_statements_total{outcome="other-head"}[15m]) > 0
         labels: {severity: ticket}
         annotations:
           summary: "An enrolled device signed for a final head that is not the recorded one."
+          description: "The device is faulty, or was shown a fork. Find out which before you record the receipt."
 
       - alert: KeyferryRosterMissing
         expr: keyferry_registrar_missing_rosters > 0
         labels: {severity: ticket}
         annotations:
           summary: "The registrar lacks a cohort's roster, so its devices cannot check the receipt."
+          description: "Enrol again the rosters that `keyferry cohort list` calls missing. Once their log has retired, only the registrar's folder and your own files have them."
 
       - alert: KeyferryEdgeCutOff
         expr: keyferry_edge_routes_age_seconds > 30 or keyferry_edge_ready == 0
@@ -362,9 +402,11 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The edge {{ $labels.instance }} gets no routes from the cluster. Its log says why."
+          description: "Check that the edge reaches the servers, and that its token has not expired."
 
       - alert: KeyferryEdgeCredentialExpires
         expr: keyferry_edge_token_expiry_seconds - time() < 30 * 86400 or keyferry_edge_certificate_expiry_seconds - time() < 14 * 86400
         labels: {severity: ticket}
         annotations:
           summary: "The token or the certificate of the edge {{ $labels.instance }} expires soon."
+          description: "Renew the token with `keyferry edge init`, or replace the certificate."

@@ -27,7 +27,7 @@ func TestEveryAlertIsTestedAndExplained(t *testing.T) {
 		return string(text)
 	}
 	for _, alert := range regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(read("deploy/alerts.yml"), -1) {
-		for _, path := range []string{"deploy/alerts_test.yml", "docs/operations.md"} {
+		for _, path := range []string{"deploy/alerts_test.yml", "docs/reference.md"} {
 			if !strings.Contains(read(path), alert[1]) {
 				t.Errorf("%s lacks %s", path, alert[1])
 			}

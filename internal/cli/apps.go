@@ -13,7 +13,7 @@ import (
 
 // addAppsUpdatedFlag adds the operator's word, which is off because no server can tell which apps are installed. See journal/hybrid-suite.md.
 func addAppsUpdatedFlag(cmd *cobra.Command, given *bool) {
-	cmd.Flags().BoolVar(given, "apps-updated", false, "give your word that the apps in use know the new log's suite, if an earlier release lacks it")
+	cmd.Flags().BoolVar(given, "apps-updated", false, "confirm that the apps in use support the new log's cipher suite; needed if an earlier release lacks that suite")
 }
 
 // strandedApps says which apps can read one log but not another, or returns "" if all can.

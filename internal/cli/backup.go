@@ -53,9 +53,9 @@ A bucket needs an https AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCES
 		}),
 	}
 	cmd.Flags().StringVar(&to, "to", "", "the `place`: a folder, or s3://BUCKET/PREFIX")
-	cmd.Flags().BoolVar(&job.Full, "full", false, "copy everything afresh")
-	cmd.Flags().DurationVar(&job.Retain, "retain", backup.DefaultRetain, "the least time for which erased values and departed logs stay; 0 removes them all now")
-	cmd.Flags().StringArrayVar(&job.GiveUp, "give-up", nil, "the `name` of a log without cells, or the path of a file that the folder lacks, whose copy is to be deleted")
+	cmd.Flags().BoolVar(&job.Full, "full", false, "copy all the data, and not only what the last backup lacks")
+	cmd.Flags().DurationVar(&job.Retain, "retain", backup.DefaultRetain, "how long the backup keeps erased values, and logs that have left the cluster file; 0 removes them all now")
+	cmd.Flags().StringArrayVar(&job.GiveUp, "give-up", nil, "delete the backup's copy of this `name`: a log that no longer has cells, or a file that the operator's folder no longer has; may be repeated")
 	cobra.CheckErr(cmd.MarkFlagRequired("to"))
 	// The flag is not inherited, since unpacking is for when the folder is lost.
 	cmd.Flags().StringVar(&a.dir, "dir", "", "the operator's `folder`, made by up or init")
@@ -126,7 +126,7 @@ func (a *app) backupUnpackCommand() *cobra.Command {
 			return a.print(summary, "%sThe logs are in %s/logs, and the operator's files in %[2]s/operator. No erasure reaches them there.", describeBackup(summary), args[1])
 		},
 	}
-	cmd.Flags().StringVar(&bundle, "replica", "", "the `bundle` of a sealed log's replica: write only that replica's data")
+	cmd.Flags().StringVar(&bundle, "replica", "", "the node `folder` of a sealed log's replica; only that replica's data is then written")
 	return cmd
 }
 

@@ -28,12 +28,12 @@ A cohort can be neither changed nor removed: list an exception for it instead.`,
 	except := a.retiring(a.currentFolder(deploy.MostSequencers), &cobra.Command{
 		Use: "except --dir D NAME --reason TEXT", Short: "Sign the decision not to wait for a cohort", Args: cobra.ExactArgs(1),
 	}, a.except)
-	except.Flags().String("reason", "", "why; it is published in the receipt")
+	except.Flags().String("reason", "", "why the log may retire without this cohort; the receipt publishes it")
 	cobra.CheckErr(except.MarkFlagRequired("reason"))
 	freeze := a.retiring(a.currentFolder(deploy.MostSequencers), &cobra.Command{
 		Use: "freeze --dir D", Short: "End enrolment for good, and record the list of cohorts in the new log", Args: cobra.NoArgs,
 	}, a.freeze)
-	freeze.Flags().Uint16("cohorts", 0, "refuse unless there are exactly this many; needed after a recovery, and in a directory that began before release 0.5.0")
+	freeze.Flags().Uint16("cohorts", 0, "refuse unless exactly this many cohorts are enrolled; needed after a recovery, and in a directory that began before release 0.5.0")
 	cmd.AddCommand(enrol, except, freeze,
 		a.retiring(a.currentFolder(deploy.AnyNodes), &cobra.Command{
 			Use: "list --dir D", Aliases: []string{"status"}, Short: "Show each cohort's progress, and what blocks retirement", Args: cobra.NoArgs,

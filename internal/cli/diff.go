@@ -23,7 +23,7 @@ that FILE lacks are not looked for.
 
 It exits with 1 if any row is different or absent, unless you say --exit-code=false.`,
 	}
-	list := cmd.Flags().String("list", "", "write the rows that are not the same to this `file`")
+	list := cmd.Flags().String("list", "", "write the rows that differ from the directory to this `file`")
 	strict := cmd.Flags().Bool("exit-code", true, "exit with 1 if any row is different or absent")
 	feed := &importer.Feed{Parse: importer.ParseValue}
 	waitFlag(cmd, feed)

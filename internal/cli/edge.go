@@ -46,9 +46,9 @@ or SIGINT it answers the requests that it has, and stops. It logs to standard er
 	flags.StringVar(&o.Listen, "listen", "", "the `address` for phones, such as :8443")
 	flags.StringVar(&o.Metrics, "metrics", "", "the `address` for /metrics, /healthz and /readyz, which have no authentication")
 	flags.StringVar(&o.Certificate, "certificate", "", "the PEM `file` with the certificate for phones (default EDGE/web.pem)")
-	flags.StringVar(&o.Key, "key", "", "the PEM `file` with its key, if that is not beside it")
+	flags.StringVar(&o.Key, "key", "", "the PEM `file` with that certificate's key (default the certificate's own file)")
 	flags.BoolVar(&o.Cleartext, "cleartext", false, "serve without TLS, behind a proxy that ends it")
-	flags.StringVar(&o.Data, "data", "", "the `folder` for what it learns, if that is not EDGE/data")
+	flags.StringVar(&o.Data, "data", "", "the `folder` in which the edge keeps what it learns of the cluster (default EDGE/data)")
 	flags.TextVar((*deploy.Bytes)(&o.Memory), "memory", deploy.Bytes(edge.DefaultMemory), "the most `memory` to use, such as 512MiB or 8GiB")
 	flags.DurationVar(&o.Linger, "linger", 0, "how long to go on serving after /readyz starts to fail, for a load balancer")
 	flags.TextVar(&level, "log-level", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")
@@ -62,7 +62,7 @@ func (a *app) edgeInitCommand() *cobra.Command {
 		Long: `Write EDGE/edge.json, with some servers' addresses, the authorities and a new token. It needs no secrets/,
 and changes nothing in the cluster. Any number of edges can run from copies of the folder.
 
-The token can look up any label, so keep the file as private as a node's bundle.`,
+The token can look up any label, so keep the file as private as a node's folder.`,
 	}
 	life := cmd.Flags().Duration("life", deploy.EdgeLife, "how long the token is good for")
 	rate := cmd.Flags().Float64("rate", deploy.EdgeRate, "the lookups a second that the edges with this token may make of each server")

@@ -19,7 +19,7 @@ starts from the current value, or with --new from version 0.`,
 	}
 	bytesOf := base64Flag(cmd)
 	within := cmd.Flags().Duration("within", time.Hour, "how long the service has to publish the value")
-	fresh := cmd.Flags().Bool("new", false, "the account is new, so any other version that it already has is listed")
+	fresh := cmd.Flags().Bool("new", false, "declare that the account is new, so that any other version which it already has is reported")
 	withdraw := cmd.Flags().Bool("withdraw", false, "stop awaiting the value")
 	cmd.MarkFlagsMutuallyExclusive("withdraw", "new")
 	cmd.MarkFlagsMutuallyExclusive("withdraw", "within")

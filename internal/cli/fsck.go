@@ -37,13 +37,13 @@ func (a *app) fsckCommand() *cobra.Command {
 		Use: "fsck --dir D [NODE...]", Short: "Check the data of stopped nodes", Args: cobra.ArbitraryArgs,
 		Long: `Read and check all the data of stopped nodes; a mover has none. Nothing is repaired.
 
-With a node's bundle as --dir, it checks that node. With the operator's folder, it checks the named
+With a node's folder as --dir, it checks that node. With the operator's folder, it checks the named
 nodes under it, or all of them. To repair a replica, start it as it is: it may hold the last sound
 copy of something. To repair a sequencer or the registrar, empty its data folder and start it.
 If a replica lacks values, its peers, or after a seal the later logs, are asked whether those were erased.
-A witness that holds a fork gets its evidence written to the bundle.`,
+A witness that holds a fork gets its evidence written to its folder.`,
 	}
-	data := cmd.Flags().String("data", "", "the data `folder` of one node, if it is not in its bundle")
+	data := cmd.Flags().String("data", "", "the data `folder` of one node, if it is not in the node's folder")
 	cmd.RunE = a.with(anyFolder, func(ctx context.Context, f *deploy.Folder, names []string) error {
 		disks, err := chooseDisks(f, names, *data)
 		if err != nil {
@@ -62,7 +62,7 @@ A witness that holds a fork gets its evidence written to the bundle.`,
 		}
 		return a.fsck(disks)
 	})
-	return a.describedDirFlag(cmd, "a node's bundle, or the operator's `folder`")
+	return a.describedDirFlag(cmd, "a node's folder, or the operator's `folder`")
 }
 
 // checkedDisk is one node's data, and what fsck found there.

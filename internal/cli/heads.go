@@ -56,7 +56,7 @@ func (a *app) evidenceCommand() *cobra.Command {
 The exit code is 4 if the file proves a fork, and 1 if it does not. Anyone can make a log and fork
 it, so give --public to be sure that the log is one of yours.`,
 	}
-	public := cmd.Flags().String("public", "", "the deployment's public.json")
+	public := cmd.Flags().String("public", "", "the `file` with the logs' configurations: the deployment's public.json")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		evidence, err := readExhibit(args[0])
 		if err != nil {

@@ -16,8 +16,8 @@ func (a *app) initCommand() *cobra.Command {
 	o := deploy.Options{AskNodes: true}
 	var dry, trial bool
 	cmd := &cobra.Command{
-		Use: "init --dir D CLUSTER.toml", Short: "Make keys, certificates and each node's bundle from a cluster file", Args: cobra.ExactArgs(1),
-		Long: `Make keys, certificates and each node's bundle from a cluster file, and create its logs.
+		Use: "init --dir D CLUSTER.toml", Short: "Make keys, certificates and each node's folder from a cluster file", Args: cobra.ExactArgs(1),
+		Long: `Make keys, certificates and each node's folder from a cluster file, and create its logs.
 
 Run it again on a changed file to add a log, or to change cells and nodes. It keeps every key, and
 refuses a change that would be unsafe. Nothing changes in the cluster until the files are copied.
@@ -60,7 +60,7 @@ Phones need %[1]s/public.json. Keep %[1]s/secrets offline until the next change.
 	cmd.Flags().BoolVar(&trial, "trial", false, "allow a log with no witnesses, which a restore from a backup could fork")
 	cmd.Flags().StringVar(&o.ArchiveAt, "archive-at", "", "another URL or `folder` of the published archive, if this machine cannot reach the one that phones use")
 	cmd.Flags().StringVar(&o.SignerAt, "signer-at", "", "the `socket` of a new log's signer on this machine, if the cluster file has another")
-	cmd.Flags().StringArrayVar(&o.Lost, "lost", nil, "a sealed or unused `log` whose data is lost, so that it may go although it cannot retire or record its removal")
+	cmd.Flags().StringArrayVar(&o.Lost, "lost", nil, "confirm that the data of this sealed or unused `log` is lost, so that the cluster file may drop it although it has not retired")
 	return a.describedDirFlag(cmd, "the operator's `folder`, to be made or brought up to date")
 }
 

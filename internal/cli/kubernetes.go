@@ -64,14 +64,14 @@ Apply it before their pods are made, and delete it when they are ready.`,
 			return a.printManifest(kube.Permit(ctx, f, args[0], time.Now(), again))
 		}),
 	}
-	cmd.Flags().BoolVar(&again, "again", false, "your word that the log has never signed a head, although it had a permit")
+	cmd.Flags().BoolVar(&again, "again", false, "print a second permit; this confirms that the log never signed a head with the first")
 	return a.dirFlag(cmd)
 }
 
 func (a *app) prepareVolumeCommand() *cobra.Command {
 	var data, permit string
 	cmd := &cobra.Command{
-		Use: "prepare-volume --dir BUNDLE --data FOLDER", Short: "Make or check a node's data folder, as the chart's init container does", Args: cobra.NoArgs,
+		Use: "prepare-volume --dir NODE-FOLDER --data FOLDER", Short: "Make or check a node's data folder, as the chart's init container does", Args: cobra.NoArgs,
 		RunE: a.with(anyFolder, func(_ context.Context, f *deploy.Folder, _ []string) error {
 			outcome, err := prepareVolume(f, data, permit)
 			if err != nil {
@@ -83,7 +83,7 @@ func (a *app) prepareVolumeCommand() *cobra.Command {
 	cmd.Flags().StringVar(&data, "data", "", "the data `folder`")
 	cmd.Flags().StringVar(&permit, "permit", "", "the `file` in which a new log's sequencer finds its permit")
 	cobra.CheckErr(cmd.MarkFlagRequired("data"))
-	return a.describedDirFlag(cmd, bundleUsage)
+	return a.describedDirFlag(cmd, nodeFolderUsage)
 }
 
 func prepareVolume(f *deploy.Folder, data, permit string) (string, error) {

@@ -15,8 +15,8 @@ import (
 
 func (a *app) lookupCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "lookup --dir D --device NAME LABEL", Short: "Look a label up and verify the answer", Args: cobra.ExactArgs(1)}
-	version := cmd.Flags().Uint32("version", 0, "a fixed version, in place of the current one")
-	logName := cmd.Flags().String("log", "", "the log that --version counts in (default the oldest)")
+	version := cmd.Flags().Uint32("version", 0, "look up this version of the label, in place of the current one")
+	logName := cmd.Flags().String("log", "", "the log whose version numbers --version refers to (default the oldest)")
 	allowReverted := cmd.Flags().Bool("allow-reverted", false, "print even a value that a recovery may have brought back, with a warning")
 	bytesOf := base64Flag(cmd)
 	return a.asPhone(cmd, func(ctx context.Context, h handset, args []string) error {

@@ -16,7 +16,7 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-const bundleUsage = "the node's `bundle`: one of the folders that init made under nodes/"
+const nodeFolderUsage = "the node's `folder`: one of those that init made under nodes/"
 
 func (a *app) nodeCommand() *cobra.Command {
 	var (
@@ -24,10 +24,10 @@ func (a *app) nodeCommand() *cobra.Command {
 		level slog.Level
 	)
 	cmd := &cobra.Command{
-		Use: "node --dir BUNDLE", Short: "Run one node, in whichever role its bundle has", Args: cobra.NoArgs,
-		Long: `Run one node, in whichever role its bundle has. It logs to standard error, as JSON with --json.
+		Use: "node --dir NODE-FOLDER", Short: "Run one node, in whichever role its folder has", Args: cobra.NoArgs,
+		Long: `Run one node, in whichever role its folder has. It logs to standard error, as JSON with --json.
 
-It takes up changes to BUNDLE/config as they are made. On SIGTERM or SIGINT it answers the requests
+It takes up changes to NODE-FOLDER/config as they are made. On SIGTERM or SIGINT it answers the requests
 that it has, and stops. It ignores SIGHUP, and drops what it logs while nobody reads that.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			// A certificate's hook may send the first, and the second comes when the log's reader has gone.
@@ -41,11 +41,11 @@ that it has, and stops. It ignores SIGHUP, and drops what it logs while nobody r
 			return a.print(map[string]bool{"stopped": true}, "Stopped.")
 		},
 	}
-	cmd.Flags().StringVar(&o.Data, "data", "", "the data `folder`, if it is not BUNDLE/data")
+	cmd.Flags().StringVar(&o.Data, "data", "", "the data `folder` (default NODE-FOLDER/data)")
 	cmd.Flags().DurationVar(&o.Linger, "linger", 0, "how long to go on serving after /readyz starts to fail, for a load balancer")
 	cmd.Flags().Int64Var(&o.MemoryLimit, "memory-limit", 0, "the limit, in `bytes`, of a container that the node has to itself; it replaces the cluster file's memory")
 	cmd.Flags().TextVar(&level, "log-level", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")
-	return a.describedDirFlag(cmd, bundleUsage)
+	return a.describedDirFlag(cmd, nodeFolderUsage)
 }
 
 func (a *app) logger(level slog.Level) *slog.Logger {
@@ -58,7 +58,7 @@ func (a *app) logger(level slog.Level) *slog.Logger {
 
 func (a *app) witnessCommand() *cobra.Command {
 	cmd := a.nodeCommand()
-	cmd.Use, cmd.Short = "witness --dir BUNDLE", "Run a witness, which remembers a log's heads elsewhere"
+	cmd.Use, cmd.Short = "witness --dir NODE-FOLDER", "Run a witness, which remembers a log's heads elsewhere"
 	cmd.Long = `Run a witness: a small node, kept apart from the cluster and its backups, that remembers a log's heads.
 
 Most of a log's witnesses store each head before it is signed, so a cluster that is restored from a
@@ -79,11 +79,11 @@ func (a *app) requireRole(role layout.Role, called string) func(*cobra.Command, 
 
 func (a *app) auditorCommand() *cobra.Command {
 	cmd := a.nodeCommand()
-	cmd.Use, cmd.Short = "auditor --dir BUNDLE", "Run a log's third-party auditor"
+	cmd.Use, cmd.Short = "auditor --dir NODE-FOLDER", "Run a log's third-party auditor"
 	cmd.Long = `Run a log's third-party auditor. It checks that each entry only adds to the log, and signs the heads.
 It sees no label and no value.
 
-BUNDLE holds the auditor's own key, which "auditor keygen" makes, and the config folder that the
+NODE-FOLDER holds the auditor's own key, which "auditor keygen" makes, and the config folder that the
 log's operator sends in return for the public key.`
 	cmd.PreRunE = a.requireRole(layout.Auditor, "an auditor")
 	cmd.AddCommand(a.keygenCommand())
@@ -93,8 +93,8 @@ log's operator sends in return for the public key.`
 func (a *app) keygenCommand() *cobra.Command {
 	var suite kt.Suite
 	cmd := &cobra.Command{
-		Use: "keygen --dir BUNDLE", Short: "Make an auditor's key, and print its public half", Args: cobra.NoArgs,
-		Long: "Make an auditor's key in BUNDLE/auditor.key, and print its public half for the log's operator.\nA key that is there already is printed again, and never replaced.",
+		Use: "keygen --dir NODE-FOLDER", Short: "Make an auditor's key, and print its public half", Args: cobra.NoArgs,
+		Long: "Make an auditor's key in NODE-FOLDER/auditor.key, and print its public half for the log's operator.\nA key that is there already is printed again, and never replaced.",
 		RunE: func(*cobra.Command, []string) error {
 			key, err := deploy.MakeAuditorKey(a.dir, suite, deploy.Options{})
 			if err != nil {

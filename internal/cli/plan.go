@@ -35,17 +35,17 @@ It rests on measured runs, and lists each way in which your load goes beyond tho
 		},
 	}
 	flags := cmd.Flags()
-	flags.Int64Var(&load.Accounts, "accounts", 0, "labels in the directory")
+	flags.Int64Var(&load.Accounts, "accounts", 0, "the number of labels in the directory")
 	flags.Float64Var(&load.Lookups, "lookups", 0, "lookups a second, at the peak")
 	flags.Float64Var(&load.Updates, "updates", 0, "updates a second, at the peak")
 	flags.StringVar(&age, "age", "", "the log's `age`, such as 36h, 7d, 2w, 18mo or 3y")
 	flags.Int64Var(&load.Versions, "versions", 0, "versions in the log at that age, in place of those that --updates would make")
-	flags.Int64Var(&load.ValueBytes, "value-bytes", 141, "the mean size of a value")
+	flags.Int64Var(&load.ValueBytes, "value-bytes", 141, "the mean size of a value, in bytes")
 	flags.BoolVar(&load.Move, "move", false, "size both logs, for a move to a new one at that age")
 	flags.IntVar(&load.Cores, "cores", 8, "cores in each machine of replicas or lookup servers")
-	flags.TextVar((*deploy.Bytes)(&load.Memory), "memory", deploy.Bytes(0), "the `size` of such a machine's memory, such as 64GiB")
+	flags.TextVar((*deploy.Bytes)(&load.Memory), "memory", deploy.Bytes(0), "the `size` of the memory of each machine of replicas or lookup servers, such as 64GiB")
 	flags.Lookup("memory").DefValue = "4GiB for each core"
-	flags.TextVar((*deploy.Bytes)(&load.Disk), "disk", deploy.Bytes(2048<<30), "the greatest `size` that its disk can have")
+	flags.TextVar((*deploy.Bytes)(&load.Disk), "disk", deploy.Bytes(2048<<30), "the greatest `size` of the disk of each machine of replicas or lookup servers")
 	flags.Lookup("disk").DefValue = "2048GiB"
 	for _, name := range []string{"accounts", "lookups", "updates", "age"} {
 		cobra.CheckErr(cmd.MarkFlagRequired(name))

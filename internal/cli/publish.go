@@ -35,8 +35,8 @@ It exits with 1 if any row is invalid, in conflict or stale, since that row's va
 are saved all the same. Say --allow-stale if you expect late rows, and check by other means that your database has not gone back.`,
 	}
 	refused := cmd.Flags().String("refused", "", "write the rows that are stale, invalid or in conflict to this `file`")
-	replacing := cmd.Flags().String("replacing", "", "replace the versions that this `file` from --refused names, with rows that were dumped after it")
-	allowStale := cmd.Flags().Bool("allow-stale", false, "do not fail for a row whose label has had a greater revision")
+	replacing := cmd.Flags().String("replacing", "", "resolve conflicts: let the rows replace the versions listed in this `file`, which --refused wrote before the rows were dumped")
+	allowStale := cmd.Flags().Bool("allow-stale", false, "do not fail for a row whose label has already had a greater row revision")
 	feed := &importer.Feed{Parse: importer.ParseRow}
 	waitFlag(cmd, feed)
 	cmd.RunE = a.with(publishersFolder, func(ctx context.Context, f *deploy.Folder, args []string) (err error) {

@@ -109,7 +109,7 @@ Only the logs' configurations are trusted, and the recovery keys and notices. Th
 builds into its app. A receipt that does not verify gives exit code 4, and a folder that lacks a proof 1.`,
 	}
 	cmd.Flags().StringVar(&a.dir, "dir", "", "the operator's `folder`; FOLDER then defaults to D/receipts/LOG")
-	log := cmd.Flags().String("log", "", "that LOG (default the one before the newest)")
+	log := cmd.Flags().String("log", "", "the log whose receipt to verify (default the one before the newest)")
 	path := cmd.Flags().String("public", "", "the `file` with the logs' configurations (default D/"+deploy.PublicFile+")")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		if a.dir == "" && (*path == "" || len(args) == 0) {

@@ -69,7 +69,7 @@ the abandoned logs out of local.toml. If the newest log is the one that died, "-
 		RunE: a.with(r.checkFolder, r.run),
 	}
 	flags := cmd.Flags()
-	flags.StringVar(&r.to, "to", "", "the `log` to fill (default the newest)")
+	flags.StringVar(&r.to, "to", "", "the `log` to copy the labels into (default the newest)")
 	flags.StringVar(&r.backup, "backup", "", "the `place` that \"keyferry backup\" wrote to")
 	flags.StringArrayVar(&r.copies, "copy", nil, "`LOG=FOLDER`: a stopped replica's data, or a snapshot of it; may be repeated (default those under D)")
 	flags.StringArrayVar(&r.heads, "head", nil, "`LOG=SIZE[:ROOT]`: the last head to trust (default the last that survives whole)")
@@ -77,11 +77,11 @@ the abandoned logs out of local.toml. If the newest log is the one that died, "-
 	flags.StringArrayVar(&r.erasures, "erasure", nil, "the `ID` of an erasure that the command has asked about, and that is to be applied, or \"all\"; may be repeated")
 	flags.StringArrayVar(&r.off, "is-off", nil, "an abandoned `log` whose sequencers, replicas and lookup servers are all off for good, so that the notice need not wait")
 	flags.BoolVar(&r.unwitnessed, "without-witnesses", false, "go on although most witnesses are lost; a value comes back if no record of its erasure is found")
-	flags.BoolVar(&r.gathered, "erasures-gathered", false, "this folder has every operator's erasures/, which a log that was vouched for may lack")
+	flags.BoolVar(&r.gathered, "erasures-gathered", false, "confirm that this folder holds every operator's erasures/ folder; needed if a log was vouched for, since it may have lost records of erasures")
 	addAppsUpdatedFlag(cmd, &r.appsUpdated)
 	flags.BoolVar(&r.cancel, "cancel", false, "give up a recovery whose notice is not recorded, so that the old logs can run again")
-	flags.BoolVar(&r.revive, "revive", false, "keep moved values that the log before has erased, if their erasure is not in the trail")
-	flags.BoolVar(&r.stolen, "stolen", false, "a signing key was stolen; needs --head")
+	flags.BoolVar(&r.revive, "revive", false, "keep a moved value although the previous log has erased it, if the erasure log has no record of that erasure")
+	flags.BoolVar(&r.stolen, "stolen", false, "declare that a signing key was stolen; needs --head")
 	flags.BoolVar(&r.dry, "dry-run", false, "change nothing, and show where each log would end and what cannot be undone")
 	flags.StringVar(&r.archive, "out", "", "the `folder` of the archive, which phones poll (default D/"+deploy.ArchiveDir+")")
 	cmd.MarkFlagsMutuallyExclusive("cancel", "dry-run")

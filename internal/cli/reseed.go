@@ -20,12 +20,12 @@ func (a *app) reseedCommand() *cobra.Command {
 		Long: `Fill sequencers' empty data folders from their log's replicas, when no sequencer has the log any more.
 
 Stop every sequencer of the log, and leave its replicas and witnesses running. Nothing is written
-unless they all answer and agree. Reseed every sequencer before starting any: with its own bundle as
---dir, or with the operator's folder if the bundles are under it.
+unless they all answer and agree. Reseed every sequencer before starting any: with its own folder as
+--dir, or with the operator's folder if the nodes' folders are under it.
 
 Never use this if the replicas were restored too. Without a witness, nothing can tell that they were.`,
 	}
-	data := cmd.Flags().String("data", "", "the data `folder` of one sequencer, if it is not in its bundle")
+	data := cmd.Flags().String("data", "", "the data `folder` of one sequencer, if it is not in the node's folder")
 	cmd.RunE = a.with(anyFolder, func(ctx context.Context, f *deploy.Folder, names []string) error {
 		chosen, err := chooseDisks(f, names, *data)
 		if err != nil {
@@ -36,7 +36,7 @@ Never use this if the replicas were restored too. Without a witness, nothing can
 		}
 		return a.reseed(ctx, f, f.Layout().Log(f.Node(names[0]).Log), chosen)
 	})
-	return a.describedDirFlag(cmd, "a sequencer's bundle, or the operator's `folder`")
+	return a.describedDirFlag(cmd, "a sequencer's folder, or the operator's `folder`")
 }
 
 func (a *app) reseed(ctx context.Context, f *deploy.Folder, log *layout.Log, chosen []*checkedDisk) error {

@@ -51,6 +51,9 @@ func Main(args []string) int {
 	return a.fail(cmd, err)
 }
 
+// Commands returns the tree of commands, from which docs/reference.md is generated.
+func Commands() *cobra.Command { return new(app).rootCommand() }
+
 func (a *app) rootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:   "keyferry",
@@ -174,7 +177,7 @@ func (a *app) checkCurrent(ctx context.Context, f *deploy.Folder, needed deploy.
 
 // heardFlag adds the flag that gives that word to a command and all below it.
 func (a *app) heardFlag(cmd *cobra.Command) *cobra.Command {
-	cmd.PersistentFlags().BoolVar(&a.nodesDown, "nodes-down", false, "your word that the nodes which do not answer are down or lost, and that no operator has a later config/")
+	cmd.PersistentFlags().BoolVar(&a.nodesDown, "nodes-down", false, "confirm that the nodes which do not answer are down or lost, and that no other operator has a later config/")
 	return cmd
 }
 

@@ -17,8 +17,8 @@ func (a *app) tokenCommand() *cobra.Command {
 	}
 	life := cmd.Flags().Duration("life", 10*time.Minute, "how long the token is good for")
 	rate := cmd.Flags().Float64("rate", 0, "a lookup token's requests a second at each replica (default the cluster file's)")
-	only := cmd.Flags().StringArray("only", nil, "let it look up this `label`, and no other but its own; repeat for more")
-	history := cmd.Flags().Bool("history", false, "let it read other labels' earlier values too")
+	only := cmd.Flags().StringArray("only", nil, "let the token look up only this `label`, and its owner's; may be repeated")
+	history := cmd.Flags().Bool("history", false, "let the token read other labels' earlier values too")
 	for _, name := range []string{"latest", "tickets"} { // every token is now what these asked for
 		cmd.Flags().Bool(name, false, "")
 		cmd.Flags().Lookup(name).Hidden = true

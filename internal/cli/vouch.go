@@ -33,7 +33,7 @@ It refuses if this folder or the record of erasures knows of a later head, or if
 			return a.vouch(ctx, f, args, voucherDeleted)
 		}),
 	}
-	cmd.Flags().BoolVar(&voucherDeleted, "voucher-deleted", false, "for a first start: you have deleted vouchers/ in the folder where init ran")
+	cmd.Flags().BoolVar(&voucherDeleted, "voucher-deleted", false, "for a log's first start: confirm that you have deleted vouchers/ in the folder where init ran")
 	return a.dirFlag(cmd)
 }
 

@@ -51,8 +51,8 @@ func newStorage(env *role.Env, held *holdings, config paged.Config) *storage {
 		})
 	}
 	gauge("budget_bytes", "Size of the lookup server's files at which its disk is full.", func(r *protocol.Room) int64 { return r.Budget })
-	gauge("held_bytes", "Disk that leaves, hashes and records take.", func(r *protocol.Room) int64 { return r.Held })
-	gauge("past_bytes", "The part of that which earlier trees and earlier versions take.", func(r *protocol.Room) int64 { return r.PastBytes })
+	gauge("held_bytes", "Disk that a lookup server's leaves, hashes and records take.", func(r *protocol.Room) int64 { return r.Held })
+	gauge("past_bytes", "The part of keyferry_lookup_held_bytes that earlier trees and earlier versions take.", func(r *protocol.Room) int64 { return r.PastBytes })
 	protocol.ReadRoom.Handle(env.Mux, func(context.Context, *rpc.None) (*protocol.Room, error) { return s.room() })
 	return s
 }

@@ -188,7 +188,7 @@ func (p *edgeProcess) registerMetrics(metrics *prometheus.Registry) {
 	gauge := func(name, help string, value func() float64) {
 		promauto.With(metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, value)
 	}
-	gauge("keyferry_edge_ready", "1 if the edge is ready.", func() float64 { return oneIf(p.ready()) })
+	gauge("keyferry_edge_ready", "1 while the edge's /readyz answers 200.", func() float64 { return oneIf(p.ready()) })
 	gauge("keyferry_edge_token_expiry_seconds", "Unix time at which the edge's own token expires.", func() float64 {
 		return float64(token.UnverifiedExpiry(p.file.Load().Token).Unix())
 	})

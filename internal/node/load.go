@@ -29,7 +29,7 @@ func (m *stallMeter) seconds() float64 { return time.Duration(m.total.Load()).Se
 
 func (m *stallMeter) register(metrics prometheus.Registerer) {
 	promauto.With(metrics).NewCounterFunc(prometheus.CounterOpts{
-		Name: "keyferry_node_stalled_seconds_total", Help: "Time for which the process could not run, in spells of over 50 ms.",
+		Name: "keyferry_node_stalled_seconds_total", Help: "Time for which the process could not run, in spells of over 50 ms. No request's timer sees it.",
 	}, m.seconds)
 }
 

@@ -74,8 +74,8 @@ func (n *node) registerMetrics() {
 			ConstLabels: prometheus.Labels{"node": n.self.Name, "role": string(n.self.Role), "log": n.self.Log},
 		}, value)
 	}
-	gauge("ready", "1 if the node is ready.", func() float64 { return oneIf(n.ready()) })
-	gauge("revision", "Revision of the deployment that the node last read.", func() float64 { return float64(n.folder.Revision()) })
+	gauge("ready", "1 while the node's /readyz answers 200.", func() float64 { return oneIf(n.ready()) })
+	gauge("revision", "Config revision that the node last read.", func() float64 { return float64(n.folder.Revision()) })
 	gauge("config_refused", "1 if the node cannot take up the files in its config/.", func() float64 {
 		return float64(min(len(n.folder.Trouble()), 1))
 	})
@@ -101,7 +101,7 @@ func (n *node) registerMetrics() {
 	gauge("disk_free_bytes", "Free space where the data folder is, or 0 if that cannot be read.", func() float64 {
 		return n.tightest(func(folder string) float64 { return float64(diskFree(folder)) })
 	})
-	gauge("disk_days", "Days until that space is used up, at the last day's rate.", func() float64 {
+	gauge("disk_days", "Days until the data folder's disk is full, at the last day's rate. It is +Inf if the disk is not filling.", func() float64 {
 		return n.tightest(func(folder string) float64 { return orForever(n.latestForecast().disk[folder]) })
 	})
 	n.process.MustRegister(prometheus.CollectorFunc(n.collectLogRoom))

@@ -28,7 +28,7 @@ const edgesShed = "keyferry_edges_shed_total"
 
 // serverBackend is backendOf, and also answers the operations that only edges may make.
 func serverBackend(folder *deploy.Folder, env *role.Env, router *route.Router, ready func() bool) gateway.Backend {
-	shed := promauto.With(env.Metrics).NewCounter(prometheus.CounterOpts{Name: edgesShed, Help: "Lookups and updates that edges say they have refused for lack of capacity."})
+	shed := promauto.With(env.Metrics).NewCounter(prometheus.CounterOpts{Name: edgesShed, Help: "Lookups and updates that edges say they have refused for lack of capacity. Each edge tells the servers in turn, so use the sum over servers."})
 	return withRoutes(folder, &relay.Guide{Log: env.Self.Log, Router: router, Ready: ready, TokenKeys: env.TokenKeys, Shed: shed}, backendOf(folder, router))
 }
 

@@ -190,7 +190,7 @@ func (r *Registrar) close() {
 
 func (r *Registrar) publishMetrics() {
 	r.outcomes = prometheus.NewCounterVec(prometheus.CounterOpts{
-		Name: "keyferry_registrar_statements_total", Help: "Closing statements received, by outcome.",
+		Name: "keyferry_registrar_statements_total", Help: "Closing statements received, by outcome: counted (repeats too), forged, unenrolled or other-head.",
 	}, []string{"outcome"})
 	for _, outcome := range []string{outcomeCounted, outcomeForged, outcomeUnenrolled, outcomeOtherHead} {
 		r.outcomes.WithLabelValues(outcome)

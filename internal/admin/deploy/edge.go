@@ -29,13 +29,17 @@ const (
 
 // Edge is what an edge needs in order to find its cluster.
 type Edge struct {
-	Servers     []string `json:"servers"`
-	Authorities string   `json:"authorities"` // their certificates, as PEM
-	Token       string   `json:"token"`
-	// Region is the one whose servers it prefers.
+	// Servers lists the URLs of the servers that the edge first asks. It learns the others from them.
+	Servers []string `json:"servers"`
+	// Authorities holds the certificates, as PEM, by which the edge checks those servers.
+	Authorities string `json:"authorities"`
+	// Token is the edge's own token. It can look up any label, so keep the file private.
+	Token string `json:"token"`
+	// Region names the region whose servers the edge prefers.
 	Region string `json:"region,omitempty"`
-	// Listen and Metrics are the edge's addresses, unless its flags give others.
-	Listen  string `json:"listen,omitempty"`
+	// Listen is the `HOST:PORT` for phones, unless `--listen` gives another.
+	Listen string `json:"listen,omitempty"`
+	// Metrics is the `HOST:PORT` for /metrics, /healthz and /readyz, unless `--metrics` gives another.
 	Metrics string `json:"metrics,omitempty"`
 }
 
@@ -84,11 +88,13 @@ func (f *Folder) Authorities() string { return string(f.config.Load().authoritie
 
 // EdgeSpec is one address at which phones reach edges.
 type EdgeSpec struct {
+	// URL is the URL that phones are given for an edge, or for a load balancer in front of several. It is required unless `public` is set.
 	URL string `toml:"url,omitempty" json:"url,omitempty"`
-	// Region is the one whose phones start here.
+	// Region names the region whose phones try this URL first.
 	Region string `toml:"region,omitempty" json:"region,omitempty"`
-	// Public and Metrics are the addresses of an edge that `keyferry up` runs. The URL then defaults to the first.
-	Public  string `toml:"public,omitempty" json:"public,omitempty"`
+	// Public is the `HOST:PORT` on which an edge that `keyferry up` runs listens for phones. The URL defaults to it.
+	Public string `toml:"public,omitempty" json:"public,omitempty"`
+	// Metrics is the `HOST:PORT` for the metrics of an edge that `keyferry up` runs.
 	Metrics string `toml:"metrics,omitempty" json:"metrics,omitempty"`
 }
 

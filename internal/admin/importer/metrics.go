@@ -36,7 +36,7 @@ func NewMeters(ready func() bool) *Meters {
 		requests: with.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "keyferry_publisher_request_seconds", Help: "Time taken to answer a request, by its HTTP status.", Buckets: []float64{.1, .5, 1, 1.5, 2.5, 5, 10, 30},
 		}, []string{"code"}),
-		rows:    with.NewCounterVec(prometheus.CounterOpts{Name: "keyferry_publisher_rows_total", Help: "Well-formed rows, by what became of them."}, []string{"op", "outcome"}),
+		rows:    with.NewCounterVec(prometheus.CounterOpts{Name: "keyferry_publisher_rows_total", Help: "Well-formed rows that the publisher was given, by what became of them."}, []string{"op", "outcome"}),
 		waiting: with.NewGauge(prometheus.GaugeOpts{Name: "keyferry_publisher_waiting_rows", Help: "Rows that wait for a log."}),
 	}
 }

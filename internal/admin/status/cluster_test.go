@@ -99,7 +99,13 @@ func testMetrics(t *testing.T, c *local.Cluster) {
 	meters.Requests(http.NotFoundHandler()).ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/", nil))
 	node.Observatory(meters, nil).ServeHTTP(recorded, httptest.NewRequest(http.MethodGet, "/metrics", nil))
 	served += recorded.Body.String()
-	for _, file := range []string{"deploy/alerts.yml", "deploy/grafana.json", "deploy/README.md", "docs/edge.md"} {
+	reference, err := os.ReadFile("../../../docs/reference.md")
+	for _, kind := range regexp.MustCompile(`# TYPE (keyferry_\w+) (\w+)`).FindAllStringSubmatch(served, -1) {
+		if !strings.Contains(string(reference), "| `"+kind[1]+"` | "+kind[2]+" |") {
+			t.Fatalf("docs/reference.md lacks the %s %s, which a node serves (%v)", kind[2], kind[1], err)
+		}
+	}
+	for _, file := range []string{"deploy/alerts.yml", "deploy/grafana.json", "docs/reference.md"} {
 		text, err := os.ReadFile("../../../" + file)
 		names := regexp.MustCompile(`\b(keyferry|process)_[a-z_]*[a-z]\b`).FindAllString(string(text), -1)
 		if len(names) < 10 {

@@ -253,11 +253,11 @@ const (
 func (t *trails) measure(registry prometheus.Registerer) {
 	with := promauto.With(registry)
 	proofs := with.NewCounterVec(prometheus.CounterOpts{
-		Name: TrailProofs, Help: "Proofs whose paths were all cached, that fetched some trail, or that were gathered without the top.",
+		Name: TrailProofs, Help: "A replica's proofs, by whether their paths were all cached, some were fetched, or all were gathered from other replicas.",
 	}, []string{"paths"})
 	t.cached, t.fetched, t.gathered = proofs.WithLabelValues("cached"), proofs.WithLabelValues("fetched"), proofs.WithLabelValues("gathered")
 	event := func(name string) prometheus.CounterOpts {
-		return prometheus.CounterOpts{Name: TrailEvents, Help: "What has happened to trails.", ConstLabels: prometheus.Labels{"event": name}}
+		return prometheus.CounterOpts{Name: TrailEvents, Help: "Events in a replica's cache of prefix-tree paths: hit, missed, patched, outdated, fetched_ahead or evicted. Many misses beside many evictions call for more memory.", ConstLabels: prometheus.Labels{"event": name}}
 	}
 	count := func(name string, read func(trail.Stats) uint64) {
 		with.NewCounterFunc(event(name), func() float64 { return float64(read(t.Stats())) })
@@ -271,8 +271,8 @@ func (t *trails) measure(registry prometheus.Registerer) {
 	gauge := func(name, help string, read func() float64) {
 		with.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, read)
 	}
-	gauge(TrailsHeld, "Trails in the cache.", func() float64 { return float64(t.Stats().Trails) })
-	gauge("keyferry_trails_bytes", "Memory that the cache of trails holds.", func() float64 { return float64(t.Stats().Bytes) })
-	gauge("keyferry_trails_budget_bytes", "Memory that the cache of trails may hold.", func() float64 { return float64(t.Stats().Budget) })
-	gauge(TrailsWarming, "Trails that the server has yet to fetch after its start.", func() float64 { return float64(t.warmth.left.Load()) })
+	gauge(TrailsHeld, "Prefix-tree paths in a replica's cache.", func() float64 { return float64(t.Stats().Trails) })
+	gauge("keyferry_trails_bytes", "Memory that the cache of paths holds.", func() float64 { return float64(t.Stats().Bytes) })
+	gauge("keyferry_trails_budget_bytes", "Memory that the cache of paths may hold.", func() float64 { return float64(t.Stats().Budget) })
+	gauge(TrailsWarming, "Paths that the replica has yet to fetch into its cache after its start.", func() float64 { return float64(t.warmth.left.Load()) })
 }

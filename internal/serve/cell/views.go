@@ -110,12 +110,12 @@ func (c *Cell) measureTop(registry prometheus.Registerer) (builds prometheus.Cou
 			return 0
 		})
 	}
-	gauge(TopSize, "Size of the log that the top of the prefix tree has reached, or 0 if there is no top.", func(v *top.View) int64 { return int64(v.Size()) })
-	gauge("keyferry_top_bytes", "Memory that the top of the prefix tree holds.", (*top.View).Bytes)
-	builds = promauto.With(registry).NewCounter(prometheus.CounterOpts{Name: TopBuilds, Help: "Times that the top of the prefix tree was built afresh."})
+	gauge(TopSize, "Size of the log that a replica's copy of the prefix tree's upper levels has reached, or 0 if it keeps no such copy.", func(v *top.View) int64 { return int64(v.Size()) })
+	gauge("keyferry_top_bytes", "Memory that the copy of the prefix tree's upper levels holds.", (*top.View).Bytes)
+	builds = promauto.With(registry).NewCounter(prometheus.CounterOpts{Name: TopBuilds, Help: "Times that the copy of the prefix tree's upper levels was built afresh."})
 	steps = promauto.With(registry).NewHistogramVec(prometheus.HistogramOpts{
 		Name: "keyferry_top_step_seconds", Buckets: prometheus.ExponentialBuckets(0.004, 2, 10),
-		Help: "Time that each stage of adding an entry to the top took: asking the keepers, hashing, and patching the trails.",
+		Help: "Time for each stage of adding an entry to the copy of the upper levels: asking other replicas, hashing, and patching cached paths. Together they should take well under a period.",
 	}, []string{"stage"})
 	steps.WithLabelValues("ask") // so that the metric is served before the first entry
 	return builds, steps

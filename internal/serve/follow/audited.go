@@ -253,7 +253,7 @@ func (a *Audits) measure(metrics prometheus.Registerer) {
 		promauto.With(metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return read().Seconds() })
 	}
 	gauge("keyferry_audit_lag_seconds", "How much older the auditor's last entry is than the log's.", a.lag)
-	gauge("keyferry_audit_max_lag_seconds", "The lag past which the log can give no answer.", func() time.Duration { return a.config.Auditor.MaxLag })
+	gauge("keyferry_audit_max_lag_seconds", "The auditor's lag past which the log refuses every phone.", func() time.Duration { return a.config.Auditor.MaxLag })
 }
 
 // lag returns how much older the auditor's last entry is than the log's. If the server holds no head

@@ -63,7 +63,7 @@ func newClasses(env *role.Env, replicas int) *classes {
 
 // CountVoterReads adds a class of calls to the metric VoterReads.
 func CountVoterReads(env *role.Env, name string, class *rpc.Class) {
-	count(env, VoterReads, "Calls that this lookup server made to replicas for phones' reads.", name, class.Made.Load)
+	count(env, VoterReads, "Calls that this lookup server made to replicas for phones' reads. The classes lookup, sync and record stay near zero while the lookup servers are well.", name, class.Made.Load)
 }
 
 func countCalls(env *role.Env, class string, a, b *rpc.Class) {

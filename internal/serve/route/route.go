@@ -85,7 +85,7 @@ func New(env *role.Env, o Options) *Router {
 		writers: env.Peers(),
 		self:    []string{env.Self.Name},
 		links:   linksOf(o.Follower.Place()),
-		lookups: promauto.With(env.Metrics).NewCounter(prometheus.CounterOpts{Name: Lookups, Help: "Single lookups whose results were proved here."}),
+		lookups: promauto.With(env.Metrics).NewCounter(prometheus.CounterOpts{Name: Lookups, Help: "Single lookups whose results were proved here. Searches for tombstones, for the log's own records and for an owner's own label do not count."}),
 		updates: promauto.With(env.Metrics).NewCounter(prometheus.CounterOpts{Name: Updates, Help: "Phones' writes taken here."}),
 		Options: o, env: env, local: searches.WithLabelValues("true"), remote: searches.WithLabelValues("false"),
 	}

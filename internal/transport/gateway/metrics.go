@@ -52,7 +52,7 @@ func NewMeters(ops []api.Op, registerer prometheus.Registerer) *Meters {
 	seconds := with.NewHistogramVec(prometheus.HistogramOpts{Name: AnswerSeconds, Help: "Time taken to answer a request.", Buckets: waitBounds}, []string{"op"})
 	bytes := with.NewCounterVec(prometheus.CounterOpts{Name: SentBytes, Help: "Bytes in the bodies of answers."}, []string{"op"})
 	refused := with.NewCounterVec(prometheus.CounterOpts{Name: Refusals, Help: "Requests refused."}, []string{"op", "code"})
-	slow := with.NewCounterVec(prometheus.CounterOpts{Name: "keyferry_http_slow_total", Help: "Slow requests, logged or not."}, []string{"op"})
+	slow := with.NewCounterVec(prometheus.CounterOpts{Name: "keyferry_http_slow_total", Help: "Requests that were slow enough to be logged, including those that the log's rate limit left out."}, []string{"op"})
 	monitoring := with.NewHistogram(prometheus.HistogramOpts{Name: MonitorSeconds, Help: "Time taken to answer a request that monitors or closes a log.", Buckets: waitBounds})
 	m := &Meters{refused, map[api.Op]opMetrics{}}
 	for _, op := range ops {
