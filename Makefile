@@ -39,7 +39,7 @@ LONG_TIMED_JOBS     = test-interrupted-recovery test-default-shape
 LONG_COMPUTING_JOBS = test-portable-race $(call shards,race,6,$(HEAVY)) $(call shards,checkptr,6,$(SIM)) \
 	$(call shards,plain,6,./internal/transport/admission)
 
-.PHONY: build reference check check-computing check-seed test test-timed test-computing test-modules test-portable test-portable-race test-long test-long-timed \
+.PHONY: build reference release test-release check check-computing check-seed test test-timed test-computing test-modules test-portable test-portable-race test-long test-long-timed \
 	test-long-computing test-interrupted-recovery test-default-shape lint test-sdk test-outbox test-s3 test-vault test-softhsm test-chart last-release \
 	test-upgrade test-upgrade-next test-phones test-traces test-planted-client test-planted-sim test-seeds bench-once bench-stores bench-others demo demo-portable model sim-long
 
@@ -49,6 +49,15 @@ build:
 # Rewrites docs/reference.md from the commands, settings, metrics and alerts. A test fails while the page is stale.
 reference:
 	go test ./cmd/keyferry -run ReferenceIsCurrent -update
+
+# Writes the last commit's archives, Debian packages, npm package and checksums to dist/. Needs Linux, Node.js 20 and dpkg-deb.
+PLATFORMS ?= linux/amd64 linux/arm64 darwin/amd64 darwin/arm64
+release:
+	rm -rf dist
+	deploy/release/build.sh dist $(PLATFORMS)
+
+test-release:
+	deploy/release/check.sh
 
 # For use before each commit: the unit tests with no race detector, one seed of the simulation, and one move on a real cluster.
 # It leaves out the tests of the two stores, which take minutes to fail each disk operation in turn.
@@ -221,7 +230,7 @@ ci-background-jobs:
 ci-computing-jobs:
 	@echo lint test-planted-sim test-planted-client bench-stores test-traces test-phones $(LONG_COMPUTING_JOBS) $(COMPUTING_JOBS)
 ci-timed-jobs:
-	@echo test-upgrade test-upgrade-next check test-chart test-vault test-softhsm test-sdk bench-others $(LONG_TIMED_JOBS) test-outbox demo-portable demo test-s3 $(TIMED_JOBS)
+	@echo test-upgrade test-upgrade-next check test-release test-chart test-vault test-softhsm test-sdk bench-others $(LONG_TIMED_JOBS) test-outbox demo-portable demo test-s3 $(TIMED_JOBS)
 
 ci-install:
 	.ci/install
