@@ -28,7 +28,7 @@ dropped. We call those *padded*. The padding was never committed.
 | HTTP/1.1 pipelining | Not built. Replies go in order, so a search that waits for a disk or a mate holds up the rest. |
 | HTTP/2 | Not built. It would mean leaving fasthttp, and [`net/http`](transports.md) alone cost twice as much. |
 | An edge that gathers searches into batches | Not built. A batch has one token and one head, ends with its slowest item, and waits in the bulk lane. |
-| The nodes' own frames, on the public port | Chosen: [the pipeline](../docs/client.md#edge-servers). Its framing, heartbeats and redialling were there already. |
+| The nodes' own frames, on the public port | Chosen: [the pipeline](../docs/client.md#verifying-servers). Its framing, heartbeats and redialling were there already. |
 
 Sharing a connection does not by itself share packets, since searches arrive apart. Three waits do. The
 edge gathers for half the time that answers take, a replica holds an answer for up to 2 ms while others are

@@ -1,7 +1,8 @@
 package update
 
-// The reference is the section "Updates" of docs/client.md, as rules. It knows who really wrote each version and what the
-// app has been told, and reads the logs' whole history afresh for every verdict. It keeps no summary, as State does.
+// The reference is "Updates" in docs/client.md and "A repeated update" in client/README.md, as rules.
+// It knows who really wrote each version and what the app has been told, and reads the logs' whole history afresh
+// for every verdict. It keeps no summary, as State does.
 
 import (
 	"slices"

@@ -11,7 +11,7 @@ import (
 	"keyferry.example/keyferry/internal/publish"
 )
 
-// This file models an account service that follows docs/publish.md, as examples/outbox does. Each value is the tick of a clock at
+// This file models an account service that follows "Publishing" in docs/client.md, as examples/outbox does. Each value is the tick of a clock at
 // which its owner chose it. Three things must hold:
 //
 //   - No label shows a value from before its last erasure.
