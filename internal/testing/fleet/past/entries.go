@@ -10,7 +10,7 @@ import (
 
 // runLength is how many entries one job hashes.
 func (b *build) runLength() kt.Size {
-	const fewestJobs, mostEntries = 128, 1 << 16
+	const fewestJobs, mostEntries = 128, 1 << 14
 	return min(1+b.Timeline.Size()/fewestJobs, mostEntries)
 }
 

@@ -14,9 +14,9 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// runsAhead bounds the runs of entries in flight, each of which every replica must hold in memory
-// until its turn. Appending them is serial, so more would gain nothing.
-const runsAhead = 32
+// runsAhead bounds the runs of entries in flight, each of which every replica may have to hold in memory until its turn.
+// One machine sends a run to all replicas, so they have work only while there are about as many senders as replicas.
+func (b *build) runsAhead() int { return min(max(32, len(b.log.Replicas())), 512) }
 
 // foreman deals out a build's jobs and keeps its stages apart. It runs beside the first replica.
 // Machines differ in speed, so each takes the next job when it is free. Every call to the foreman
@@ -58,7 +58,7 @@ func newForeman(ctx context.Context, b *build, fail context.CancelCauseFunc, mux
 	f.stages = [...]tally{
 		provingLabels:  {total: b.labelJobs(), most: b.labelJobs()},
 		buildingTrees:  {total: partitions},
-		hashingEntries: {total: b.entryJobs(), most: runsAhead},
+		hashingEntries: {total: b.entryJobs(), most: b.runsAhead()},
 		copyingFiles:   {total: partitions},
 		finishing:      {total: len(b.log.Replicas()) + len(b.log.Sequencers)},
 		fillingLookups: {total: len(b.log.Lookups)},

@@ -1,6 +1,9 @@
 package past
 
 import (
+	"cmp"
+	"slices"
+
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 )
@@ -11,19 +14,22 @@ type share struct {
 	partitions []epoch.Partition
 }
 
-// deal has the cells take turns at building partitions.
+// deal gives each partition to the holder that has the fewest to build so far, and of those to the one that has the fewest to receive.
 func deal(log *layout.Log) (shares []share) {
-	for turn, cell := range log.Cells {
-		for _, n := range cell.Replicas {
-			s := share{builder: n}
-			for p := n.Partitions.First; p < n.Partitions.End; p++ {
-				if int(p)%len(log.Cells) == turn {
-					s.partitions = append(s.partitions, p)
-				}
-			}
-			if len(s.partitions) > 0 {
-				shares = append(shares, s)
-			}
+	dealt := map[*layout.Node][]epoch.Partition{}
+	for p := range log.PartitionBits.All().End {
+		var holders []*layout.Node
+		for _, cell := range log.Cells {
+			holders = append(holders, cell.Holder(p))
+		}
+		builder := slices.MinFunc(holders, func(a, b *layout.Node) int {
+			return cmp.Or(cmp.Compare(len(dealt[a]), len(dealt[b])), cmp.Compare(a.Partitions.Len(), b.Partitions.Len()))
+		})
+		dealt[builder] = append(dealt[builder], p)
+	}
+	for _, n := range log.Replicas() {
+		if partitions := dealt[n]; partitions != nil {
+			shares = append(shares, share{n, partitions})
 		}
 	}
 	return shares
