@@ -23,7 +23,7 @@ import (
 func (a *app) drillCommands() *cobra.Command {
 	return group("drill", "Run a scenario under generated load, and check the promises",
 		a.drillCommand(drill.Steady, "The usual load, and nothing else", defaults{calm: 30 * time.Second}),
-		a.drillCommand(drill.Move, "Move every label under load, then check each one", defaults{calm: 10 * time.Second}),
+		a.moveCommand(),
 		a.drillCommand(drill.Failover, "Lose leaders, replicas, lookup servers and a mover, before a move and during it", defaults{calm: 5 * time.Second, updates: 20}),
 		a.drillCommand(drill.Starved, "In a move, starve leaders, their followers and voters of processor time, one at a time", defaults{calm: 20 * time.Second, updates: 20}),
 		a.drillCommand(drill.Slow, "Move every label while a minority of the lookup servers stall, with both holders of the most popular label", defaults{

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -13,6 +14,21 @@ import (
 
 // fullPastScale is the least scale at which a wave has one head a second unless told otherwise.
 const fullPastScale = 0.01
+
+func (a *app) moveCommand() *cobra.Command {
+	var percent float64
+	cmd := a.drillCommand(drill.Move, "Move every label under load, then check each one", defaults{
+		calm: 10 * time.Second, adjust: func(f *drillFlags) { f.setting.Pace.Percent = percent },
+	})
+	cmd.Flags().Float64Var(&percent, "move-to", 100, "end the drill once this `percentage` of the labels has moved")
+	cmd.PreRunE = func(*cobra.Command, []string) error {
+		if !(0 < percent && percent <= 100) {
+			return errors.New("--move-to is above 0, and at most 100")
+		}
+		return nil
+	}
+	return cmd
+}
 
 func (a *app) waveCommand() *cobra.Command {
 	o := new(drill.WaveOptions)

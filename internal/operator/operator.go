@@ -33,6 +33,9 @@ type Pace struct {
 	Percent float64 // of all labels, after which the move waits; all by default
 }
 
+// Until returns the rank at which the move waits, if Percent is set.
+func (p Pace) Until() epoch.Rank { return epoch.Rank(p.Percent / 100 * float64(epoch.EndRank)) }
+
 func (p Pace) amendment(logs Pair) (*protocol.Amendment, error) {
 	a := &protocol.Amendment{Successor: logs.To.ID(), Rate: p.Rate}
 	switch {
@@ -41,7 +44,7 @@ func (p Pace) amendment(logs Pair) (*protocol.Amendment, error) {
 	case p.Rate > protocol.MaxRate:
 		return nil, api.Errorf(api.Invalid, "a move takes at most %d labels a second", protocol.MaxRate)
 	case p.Percent > 0:
-		a.Until = new(epoch.Rank(p.Percent / 100 * float64(epoch.EndRank)))
+		a.Until = new(p.Until())
 	}
 	return a, nil
 }

@@ -26,7 +26,7 @@ func (s *Session) Move(ctx context.Context) error {
 
 // StartMove starts the move, or carries on one that has begun, if this shard leads.
 func (s *Session) StartMove(ctx context.Context) error {
-	return s.MoveAt(ctx, operator.Pace{Rate: cmp.Or(s.Pace.Rate, operator.DefaultRate), Percent: 100})
+	return s.MoveAt(ctx, operator.Pace{Rate: cmp.Or(s.Pace.Rate, operator.DefaultRate), Percent: cmp.Or(s.Pace.Percent, 100)})
 }
 
 // MoveAt is StartMove at another pace.
@@ -40,14 +40,14 @@ func (s *Session) MoveAt(ctx context.Context, pace operator.Pace) error {
 	})
 }
 
-// AwaitMove waits until every label has its tombstone, and records how long that took.
+// AwaitMove waits until every label that is to move has its tombstone, and records how long that took.
 func (s *Session) AwaitMove(ctx context.Context) error {
 	if s.moved {
 		return nil
 	}
 	defer s.recordMove()
 	limit := s.StallLimit + s.Site.Layout().Logs[0].IdleLease
-	for state := s.Watch.State(); state.Marks.Fenced < epoch.EndRank || state.Census.Live > 0; state = s.Watch.State() {
+	for state := s.Watch.State(); !s.hasMoved(state); state = s.Watch.State() {
 		err := s.Watch.Until(ctx, limit, func(now *protocol.ReplicaState) bool {
 			return now.Marks != state.Marks || now.Census.Live < state.Census.Live
 		})
@@ -57,8 +57,17 @@ func (s *Session) AwaitMove(ctx context.Context) error {
 			return err
 		}
 	}
-	s.moved = true
+	s.moved = !s.movesPart()
 	return nil
+}
+
+func (s *Session) movesPart() bool { return 0 < s.Pace.Percent && s.Pace.Percent < 100 }
+
+func (s *Session) hasMoved(state *protocol.ReplicaState) bool {
+	if s.movesPart() {
+		return state.Marks.Swept >= s.Pace.Until()
+	}
+	return state.Marks.Fenced == epoch.EndRank && state.Census.Live == 0
 }
 
 // recordMove records the move's period so far. Only a move that has ended is given a time.
