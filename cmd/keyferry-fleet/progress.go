@@ -49,8 +49,9 @@ func (a *app) progressCommand() *cobra.Command {
 		)
 		defer profiling.Wait()
 		profiler := &site.Profiler{Dir: profiles, Layout: cluster.Layout(), Progress: a.log}
+		read := map[string]time.Time{}
 		for host.Sleep(cmd.Context(), host.OS{}, 500*time.Millisecond) == nil {
-			for _, windows := range gathering.Due(readWindows(args[0]), time.Now()) {
+			for _, windows := range gathering.Due(readWindows(args[0], read), time.Now()) {
 				fmt.Fprint(a.log, windows)
 				profiling.Go(func() { profiler.Consider(cmd.Context(), windows) })
 			}
@@ -60,10 +61,16 @@ func (a *app) progressCommand() *cobra.Command {
 	return cmd
 }
 
-// readWindows returns each shard's latest window. It passes over one that it cannot read, which the sum then names as missing.
-func readWindows(folder string) (windows []*measure.Window) {
+// readWindows returns the shards' new windows, and notes in read when each file was written.
+// It passes over one that it cannot read, which the sum then names as missing.
+func readWindows(folder string, read map[string]time.Time) (windows []*measure.Window) {
 	paths, _ := filepath.Glob(filepath.Join(folder, "progress-*.json")) // an odd folder has none
 	for _, path := range paths {
+		info, err := os.Stat(path)
+		if err != nil || info.ModTime().Equal(read[path]) {
+			continue
+		}
+		read[path] = info.ModTime()
 		w := new(measure.Window)
 		if text, err := os.ReadFile(path); err == nil && json.Unmarshal(text, w) == nil {
 			windows = append(windows, w)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"time"
 
@@ -17,8 +16,17 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// pastHeadDraws is how often a shard draws a head of the last day for its phones to hold.
-const pastHeadDraws = 4096
+// pastHeadDraws returns how often a shard draws a head of the last day for its phones to hold.
+// One label's holders make the proof for every draw, so each of many shards draws fewer.
+func pastHeadDraws(shards int) int {
+	if shards > 32 {
+		return 128
+	}
+	return 4096
+}
+
+// pastHeadsAtOnce is the same on any machine, since each head is mostly round trips.
+const pastHeadsAtOnce = 16
 
 // holdHeads gives the readers the states of phones that went offline during the last day. From then
 // on it adds one every second, until it is stopped.
@@ -72,9 +80,9 @@ func (d *Drill) holdPastHeads(ctx context.Context, readers *load.Readers, latest
 	if err != nil {
 		return err
 	}
-	sizes := drawSizes(rand.New(rand.NewPCG(d.Seed, uint64(d.Shard.Index))), max(earliest, 1), latest[0].Size)
+	sizes := drawSizes(rand.New(rand.NewPCG(d.Seed, uint64(d.Shard.Index))), pastHeadDraws(d.Shard.Count), max(earliest, 1), latest[0].Size)
 	times, states := make([]time.Time, len(sizes)), make([][]byte, len(sizes))
-	err = host.Each(host.OS{}, len(sizes), min(2*runtime.GOMAXPROCS(0), 16), func(i int) error {
+	err = host.Each(host.OS{}, len(sizes), pastHeadsAtOnce, func(i int) error {
 		moment, err := momentAt(ctx, archives, latest, sizes[i])
 		if err == nil {
 			times[i] = moment.Now()
@@ -91,9 +99,9 @@ func (d *Drill) holdPastHeads(ctx context.Context, readers *load.Readers, latest
 
 // drawSizes returns distinct sizes in order, from earliest on. Like phones' absences, they lie
 // denser towards the latest.
-func drawSizes(random *rand.Rand, earliest, latest kt.Size) []kt.Size {
+func drawSizes(random *rand.Rand, draws int, earliest, latest kt.Size) []kt.Size {
 	sizes := []kt.Size{earliest}
-	for range pastHeadDraws {
+	for range draws {
 		sizes = append(sizes, latest+1-kt.Size(math.Pow(float64(latest-earliest+1), random.Float64())))
 	}
 	slices.Sort(sizes)

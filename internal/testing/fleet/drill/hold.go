@@ -13,7 +13,7 @@ import (
 
 // Shards share nothing but the directory, so that is where each says that it is still playing: it
 // keeps saving a time a little ahead under a label of its own. A shard that dies holds up the others
-// only until that time.
+// only until that time. The first shard waits for all others, and plays on meanwhile. They wait only for it.
 const (
 	playingRenewal = 10 * time.Second
 	playingAhead   = 3 * playingRenewal
@@ -44,19 +44,22 @@ func (d *Drill) together(ctx, interrupt context.Context, play func() error) erro
 			announce(ctx, time.Now().Add(playingAhead))
 		}
 	})
-	err = play()
+	if err = play(); err == nil && d.Leads() {
+		err = d.awaitShards(interrupt, phone, 1, d.Shard.Count)
+	}
 	stop()
 	announce(ctx, time.Time{})
-	if err != nil {
+	if err != nil || d.Leads() {
 		return err
 	}
-	return d.awaitShards(interrupt, phone)
+	return d.awaitShards(interrupt, phone, 0, 1)
 }
 
-func (d *Drill) awaitShards(ctx context.Context, phone *client.Client) error {
-	labels := make([][]byte, d.Shard.Count)
-	for i := range labels {
-		labels[i] = playingLabel(i)
+// awaitShards waits for those from first to the one before end.
+func (d *Drill) awaitShards(ctx context.Context, phone *client.Client, first, end int) error {
+	var labels [][]byte
+	for i := first; i < end; i++ {
+		labels = append(labels, playingLabel(i))
 	}
 	for answered := time.Now(); time.Since(answered) < playingAhead; {
 		results, err := phone.Sync(ctx, labels)

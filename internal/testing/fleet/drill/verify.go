@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"keyferry.example/keyferry/internal/admin/deploy"
@@ -30,7 +31,9 @@ func (s *Session) verify(ctx context.Context, setup measure.Setup) error {
 	}
 	var logs []check.Public
 	for _, log := range s.Site.Layout().Logs {
-		logs = append(logs, check.Public{Configuration: log.Configuration, URLs: layout.URLs(log.Replicas())})
+		urls := layout.URLs(log.Replicas())
+		first := s.Shard.Index % len(urls) // which gets all of this shard's questions
+		logs = append(logs, check.Public{Configuration: log.Configuration, URLs: slices.Concat(urls[first:], urls[:first])})
 	}
 	unproven := checker.Prove(ctx, s.Site.Options().Transport, logs, proofPatience)
 	if checker.Retired() {
