@@ -30,9 +30,14 @@ const (
 	// These also take the nodes' files out of the system's cache.
 	machinePower = "machine-power" // as voterMachine
 	tierPower    = "tier-power"    // every replica of the old log
+	twentieth    = "twentieth"     // every node on one machine in twenty
 )
 
-var scheduledTargets = []string{oldLeader, newLeader, voterMachine, lookupServer, machinePower, tierPower}
+var scheduledTargets = []string{oldLeader, newLeader, voterMachine, lookupServer, machinePower, tierPower, twentieth}
+
+// lostResidue chooses the twentieth: a rack, where machines are numbered across twenty racks. It takes two holders
+// of a partition only if their machines are a multiple of twenty apart.
+const lostResidue = 7
 
 // story loses a lookup server last, when the others have the least memory to spare.
 const story = "30:old-leader:20s,45:new-leader:20s,60:voter-machine:20s,75:lookup-server:20s"
@@ -129,7 +134,9 @@ func (m *Machine) Follow(ctx context.Context, schedule Schedule, started string,
 	}
 	watching, stop := context.WithCancel(ctx)
 	var watcher sync.WaitGroup
-	watcher.Go(func() { watch.Run(watching, &Site{Cluster: m.measured}) })
+	if slices.ContainsFunc(schedule, func(f ScheduledFault) bool { return f.After == 0 }) {
+		watcher.Go(func() { watch.Run(watching, &Site{Cluster: m.measured, access: Access{Index: m.index}}) })
+	}
 	faults.Wait()
 	stop()
 	watcher.Wait()
@@ -154,7 +161,8 @@ func (m *Machine) exposed(target string) []string {
 		names = []string{old.ReadTier()[0].Process()}
 	case target == tierPower:
 		names = layout.Names(old.Replicas())
-	case (target == voterMachine || target == machinePower) && slices.Contains(m.Nodes, old.Replicas()[0].Name):
+	case target == twentieth && m.index%20 == lostResidue && m.Cluster == m.measured,
+		(target == voterMachine || target == machinePower) && slices.Contains(m.Nodes, old.Replicas()[0].Name):
 		names = slices.Clone(m.Nodes)
 	}
 	return slices.DeleteFunc(names, func(name string) bool { return !slices.Contains(m.Nodes, name) })
@@ -191,7 +199,7 @@ func (m *Machine) make(ctx context.Context, f ScheduledFault, progress io.Writer
 		names, period.Leader = []string{leader}, log.Name
 	}
 	period.What, period.Replica = fmt.Sprintf("kill %s %v at %s", f.Target, names, f.when()), period.Leader == ""
-	if f.Target == tierPower { // every machine's account has the same name, so the report joins them
+	if f.Target == tierPower || f.Target == twentieth { // every machine's account has the same name, so the report joins them
 		period.What, period.Replica = fmt.Sprintf("kill %s at %s", f.Target, f.when()), false
 	}
 	began := time.Now()
@@ -221,7 +229,13 @@ func (m *Machine) leaderOfWholeLog(ctx context.Context, log *layout.Log) string 
 func (m *Machine) outage(ctx context.Context, names []string, f ScheduledFault) (restarted time.Time, _ error) {
 	end := time.Now().Add(f.Length)
 	err := host.Each(host.OS{}, len(names), len(names), func(i int) error {
-		if err := m.Kill(names[i]); err != nil || f.Target != machinePower && f.Target != tierPower {
+		if f.Target == twentieth { // a lost machine is silent, where a killed process has its connections reset
+			if err := m.Pause(names[i]); err != nil {
+				return err
+			}
+			_ = host.Sleep(ctx, host.OS{}, f.Length) // as below
+		}
+		if err := m.Kill(names[i]); err != nil || !slices.Contains([]string{machinePower, tierPower, twentieth}, f.Target) {
 			return err
 		}
 		if overflow := m.Resources(names[i]).Overflow; overflow != "" {

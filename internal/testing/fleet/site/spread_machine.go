@@ -21,6 +21,7 @@ type Machine struct {
 	// Nodes are those that run here. There are none on a machine that only makes load.
 	Nodes []string
 	spec  *Spec
+	index int
 	// measured is the cluster, and mirror its mirror or nil. The machine's nodes are in one of them.
 	measured, mirror *local.Cluster
 }
@@ -35,7 +36,7 @@ func (s *Spec) Prepare(dir string, index int) (m *Machine, err error) {
 		return nil, err
 	}
 	placed := s.place()
-	m = &Machine{Nodes: placed.on(index), spec: s}
+	m = &Machine{Nodes: placed.on(index), spec: s, index: index}
 	m.measured, err = s.write(dir, placed, m.Nodes)
 	if m.Cluster = m.measured; err != nil || s.Mirror.Count == 0 {
 		return m, err
