@@ -101,6 +101,7 @@ func (p *participant) awaitCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "await STEP", Short: "Wait until every machine has reached a step, and print when the last one did", Args: cobra.ExactArgs(1)}
 	flags := cmd.Flags()
 	generators := flags.Bool("generators", false, "wait only for the machines that make the load")
+	first := flags.Bool("first", false, "wait only for the first of those")
 	failed := flags.Bool("failed", false, "say instead that this machine has failed, which ends the others' waits")
 	lead := flags.Duration("lead", 0, "add this to the time that is printed")
 	settings := flags.String("settings", "", "any `text` that, like the spec, must be the same on every machine")
@@ -112,6 +113,9 @@ func (p *participant) awaitCommand() *cobra.Command {
 		arrival := barrier.Arrival{Machine: p.index, Step: args[0], Awaited: p.spec.Machines(), Settings: fmt.Sprintf("%x", sha256.Sum256(common)), Failed: *failed}
 		if *generators {
 			arrival.Awaited = p.spec.Generators()
+		}
+		if *first {
+			arrival.Awaited = p.spec.Generators()[:1]
 		}
 		ctx, cancel := context.WithTimeout(cmd.Context(), p.patience)
 		defer cancel()

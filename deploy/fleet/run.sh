@@ -3,13 +3,13 @@
 # with the same arguments but for the index. See "Many machines" in cmd/keyferry-fleet/README.md.
 set -euo pipefail
 
-faults=
-if [[ ${1-} == --faults && $# -ge 2 ]]; then
-	faults=$2
+faults= straggle=30m
+while [[ ${1-} =~ ^--(faults|stragglers)$ && $# -ge 2 ]]; do
+	[[ $1 == --faults ]] && faults=$2 || straggle=$2
 	shift 2
-fi
+done
 if (($# < 5)); then
-	echo "usage: $0 [--faults SCHEDULE] SPEC INDEX DATA-FOLDER RESULTS-FOLDER DRILL [FLAG...]" >&2
+	echo "usage: $0 [--faults SCHEDULE] [--stragglers WAIT] SPEC INDEX DATA-FOLDER RESULTS-FOLDER DRILL [FLAG...]" >&2
 	exit 2
 fi
 given=$1 index=$2 data=$3 results=$4
@@ -77,7 +77,9 @@ start_helpers() {
 # stop_helpers mends any fault that is not over, and hands in this machine's faults. A lost machine holds up the report only briefly.
 stop_helpers() {
 	for helper in "${helpers[@]}"; do
-		kill "$helper" 2>/dev/null || true
+		if grep -qx "$helper" <<<"$(jobs -pr)"; then # the number of one that has ended may be another process's by now
+			kill "$helper" 2>/dev/null || true
+		fi
 		wait "$helper" || true # its log says why
 	done
 	helpers=()
@@ -91,21 +93,22 @@ stop_helpers() {
 
 # measure starts the prepared load on all generators at once, and hands in their reports to the first.
 # A server only waits for the end, and nobody waits for it, so a fault may take it away.
+# The first generator says when that is, so the loss of another costs only its report.
 measure() {
 	begin "$1-start"
-	start=$(await --generators --lead 10s)
+	start=$(await --generators --lead 10s --patience "$2")
 	echo "$start" >"$results/$1.started"
 	measuring=yes linger=1m
 	begin "$1"
-	if [[ -z $shard ]]; then
-		await --generators --patience 24h >/dev/null
-		return
+	if [[ $shard ]]; then
+		echo "$start" 1<>"$data/$1.start"
+		wait "$load" || note $?
+		rm "$results/$1.pid"
+		"$fleet" barrier hand-in "$data/$1-$index.json" "${self[@]}" --patience 2m || note $?
+		await --generators --patience "$straggle" >/dev/null || note $?
 	fi
-	echo "$start" 1<>"$data/$1.start"
-	wait "$load" || note $?
-	rm "$results/$1.pid"
-	"$fleet" barrier hand-in "$data/$1-$index.json" "${self[@]}" --patience 2m || note $?
-	await --generators >/dev/null || note $?
+	step=$1-end
+	await --first --patience 24h >/dev/null
 }
 
 # report merges a load's reports on the first generator.
@@ -145,7 +148,7 @@ leave() {
 	else
 		await --patience 2s &>/dev/null
 	fi
-	jobs -p | xargs -r kill 2>/dev/null
+	jobs -pr | xargs -r kill 2>/dev/null
 	wait
 	exit "$status"
 }
@@ -196,7 +199,7 @@ else
 	await >/dev/null
 fi
 start_helpers
-measure drill
+measure drill 30m
 stop_helpers
 report drill
 
@@ -204,7 +207,7 @@ if [[ $shard ]]; then
 	bytes=$(grep -o '"bytes_per_lookup":[1-9][0-9]*' "$data/drill-$index.json" | sed -n '1s/.*://p') || true
 	prepare bare ${bytes:+--bytes "$bytes"} || note $?
 fi
-measure bare
+measure bare 2m
 report bare
 
 begin stop

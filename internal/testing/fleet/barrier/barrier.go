@@ -36,14 +36,14 @@ type standing struct {
 
 // state is what the server has been told.
 type state struct {
-	arrived map[string][]int     // by step
-	passed  map[string]time.Time // by step; a time never changes once it is set
+	arrived map[string]map[int]bool // by step
+	passed  map[string]time.Time    // by step; a time never changes once it is set
 	first   *Arrival
 	failure string // the earliest
 }
 
 func newState() *state {
-	return &state{arrived: map[string][]int{}, passed: map[string]time.Time{}}
+	return &state{arrived: map[string]map[int]bool{}, passed: map[string]time.Time{}}
 }
 
 func (s *state) arrive(a *Arrival, now time.Time) standing {
@@ -59,11 +59,12 @@ func (s *state) arrive(a *Arrival, now time.Time) standing {
 	if s.failure != "" && a.Step != lastStep {
 		return standing{Failure: s.failure}
 	}
-	arrived := func(machine int) bool { return slices.Contains(s.arrived[a.Step], machine) }
-	if !arrived(a.Machine) {
-		s.arrived[a.Step] = append(s.arrived[a.Step], a.Machine)
+	if s.arrived[a.Step] == nil {
+		s.arrived[a.Step] = map[int]bool{}
 	}
-	if missing := slices.DeleteFunc(slices.Clone(a.Awaited), arrived); len(missing) > 0 {
+	arrived := s.arrived[a.Step]
+	arrived[a.Machine] = true
+	if missing := slices.DeleteFunc(slices.Clone(a.Awaited), func(machine int) bool { return arrived[machine] }); len(missing) > 0 {
 		return standing{Missing: missing}
 	}
 	s.passed[a.Step] = now

@@ -2,6 +2,7 @@ package barrier
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -64,11 +65,16 @@ func (c Client) HandIn(ctx context.Context, name string, report []byte) error {
 }
 
 func (c Client) repeat(ctx context.Context, what string, try func() error) error {
+	var last error
 	for said := time.Now(); ; {
 		err := try()
 		if err == nil {
 			return nil
 		}
+		if ctx.Err() != nil { // the attempt before says whom it waited for
+			err = cmp.Or(last, err)
+		}
+		last = err
 		if errors.Is(err, errRefused) || host.Sleep(ctx, host.OS{}, pollPeriod) != nil {
 			return fmt.Errorf("%s: %w", what, err)
 		}

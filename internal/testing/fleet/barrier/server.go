@@ -17,6 +17,8 @@ const (
 	maxArrival = 1 << 20
 	// maxReport is enough for a shard's report of about nine hours.
 	maxReport = 64 << 20
+	// holdLimit is how long an arrival waits for its answer to change. A thousand machines that polled would fill a core.
+	holdLimit = 15 * time.Second
 )
 
 var reportName = regexp.MustCompile(`^[a-z]{1,20}-[0-9]{1,6}\.json$`)
@@ -26,13 +28,14 @@ type Server struct {
 	http.ServeMux
 	reports string
 
-	mu    sync.Mutex
-	state *state
+	mu      sync.Mutex
+	state   *state
+	settled chan struct{}
 }
 
 // NewServer returns a server that stores reports in the given folder.
 func NewServer(reports string) *Server {
-	s := &Server{reports: reports, state: newState()}
+	s := &Server{reports: reports, state: newState(), settled: make(chan struct{})}
 	s.Handle("POST /arrivals", handler(maxArrival, s.arrive))
 	s.Handle("POST /reports/{name}", handler(maxReport, s.store))
 	return s
@@ -51,10 +54,29 @@ func (s *Server) arrive(w http.ResponseWriter, r *http.Request) error {
 	if err := json.NewDecoder(r.Body).Decode(&a); err != nil {
 		return err
 	}
-	s.mu.Lock()
-	answer := s.state.arrive(&a, time.Now())
-	s.mu.Unlock()
+	answer, settled := s.count(&a)
+	if answer.Missing != nil {
+		select {
+		case <-settled:
+		case <-r.Context().Done():
+		case <-time.After(holdLimit):
+		}
+		answer, _ = s.count(&a)
+	}
 	return json.NewEncoder(w).Encode(answer)
+}
+
+// count also returns what is closed once some step has been passed, or has failed.
+func (s *Server) count(a *Arrival) (standing, <-chan struct{}) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	passed, failure := len(s.state.passed), s.state.failure
+	answer := s.state.arrive(a, time.Now())
+	if len(s.state.passed) > passed || s.state.failure != failure {
+		close(s.settled)
+		s.settled = make(chan struct{})
+	}
+	return answer, s.settled
 }
 
 func (s *Server) store(_ http.ResponseWriter, r *http.Request) error {
