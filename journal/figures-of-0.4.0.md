@@ -76,7 +76,7 @@ Busy cores are the mean during the move, for all of a role's machines, and inclu
 
 The lookup servers together send about 1.2 GB/s, which is the bytes of a lookup times the rate. A sequencer sends about 70 MB/s in a benchmark of the move.
 
-**The new log needs more lookup servers after the seal,** so [share them](../docs/shared-servers.md) between the logs. Four were not enough then. Ten were 60% busy with the wave, and we have tried no number between.
+**The new log needs more lookup servers after the seal,** so [share them](../docs/deploy.md#lookup-servers) between the logs. Four were not enough then. Ten were 60% busy with the wave, and we have tried no number between.
 
 The old log's replicas are as many as their disks demand: a copy is the versions times 475 bytes and a value, and each replica also has 49 bytes for each head.
 One core each is enough for the move, but was not for the wave.

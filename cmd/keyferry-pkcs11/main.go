@@ -1,6 +1,6 @@
 //go:build cgo
 
-// Command keyferry-pkcs11 is the signer for an HSM. It is apart from keyferry because it needs cgo. See docs/signers.md.
+// Command keyferry-pkcs11 is the signer for an HSM. It is apart from keyferry because it needs cgo. See docs/deploy.md#signers.
 package main
 
 import (

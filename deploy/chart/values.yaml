@@ -38,7 +38,7 @@ phones:
   # How long a stopping server goes on serving, so that the load balancer can notice.
   lingerSeconds: 10
 
-# Edges, which phones reach through the Service edges-phones. See docs/edge.md.
+# Edges, which phones reach through the Service edges-phones. See docs/deploy.md#edges.
 edges:
   replicas: null    # none; to remove running edges, set 0
   secret: edge      # holds edge.json

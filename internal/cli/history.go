@@ -80,7 +80,9 @@ func (a *app) historyCommand() *cobra.Command {
 		Use: "history --dir D LABEL", Short: "List a label's versions, with the time and the kind of writer of each", Args: cobra.ExactArgs(1),
 		Long: "List every version of a label in every log that still has replicas, oldest first. It changes nothing.\n\n" +
 			provenLegend + "\n\nThe kinds of writer:\n" + legendOfWriters(func(operator.Writer) bool { return true }) +
-			"\nIf a log should answer and does not, the others are listed and the exit code is 3.",
+			"\nIf a log should answer and does not, the others are listed and the exit code is 3.\n\n" +
+			"With --json, each of \"versions\" has log, version, timestamp_ms, writer, value (base64 or null) and the list proven,\n" +
+			"and where they apply or_writer, revision and erased. Each of \"logs\" has its head, or why it is unread.",
 	}
 	bytesOf := base64Flag(cmd)
 	cmd.RunE = a.with(operatorsFolder, func(ctx context.Context, f *deploy.Folder, args []string) error {

@@ -1,6 +1,6 @@
 // Package signer reaches a log's keys in an HSM or a key service, through a small program on a Unix socket.
 //
-// Serve makes such a program of a Service, and a Client is the Service at the other end. docs/signers.md has the calls.
+// Serve makes such a program of a Service, and a Client is the Service at the other end. README.md has the calls.
 package signer
 
 import (

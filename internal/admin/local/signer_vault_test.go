@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"regexp"
 	"testing"
 	"time"
 
@@ -64,17 +63,16 @@ func startVault(t *testing.T, program string) *vaultServer {
 	v.root = made.Root
 	v.insist("sys/unseal", map[string]string{"key": made.Keys[0]}, nil)
 	v.insist("sys/mounts/transit", map[string]string{"type": "transit"}, nil)
-	// The policies are the manual's own.
-	manual := string(must(os.ReadFile("../../../docs/signers.md")))
-	for _, policy := range regexp.MustCompile(`(?m)^# (\w+)\.hcl.*\n((?:path .*\n)+)`).FindAllStringSubmatch(manual, -1) {
+	for _, role := range []string{"operator", "sequencer", "server"} {
+		policy := must(os.ReadFile("../../../deploy/vault/" + role + ".hcl"))
 		var issued struct {
 			Auth struct {
 				Token string `json:"client_token"`
 			}
 		}
-		v.insist("sys/policies/acl/"+policy[1], map[string]string{"policy": policy[2]}, nil)
-		v.insist("auth/token/create", map[string]any{"policies": policy[1:2]}, &issued)
-		must(0, os.WriteFile(filepath.Join(v.dir, policy[1]), []byte(issued.Auth.Token), 0o600))
+		v.insist("sys/policies/acl/"+role, map[string]string{"policy": string(policy)}, nil)
+		v.insist("auth/token/create", map[string]any{"policies": []string{role}}, &issued)
+		must(0, os.WriteFile(filepath.Join(v.dir, role), []byte(issued.Auth.Token), 0o600))
 	}
 	return v
 }

@@ -162,7 +162,7 @@ func (r *rig) sharingFile() string {
 	return path
 }
 
-// shareLookups replaces each log's own lookup servers as docs/shared-servers.md says, while a phone looks up.
+// shareLookups replaces each log's own lookup servers as internal/node/README.md says, while a phone looks up.
 func (r *rig) shareLookups(program string) {
 	r.alice = r.phone()
 	r.update()
