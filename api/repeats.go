@@ -9,7 +9,7 @@ import (
 )
 
 // A request names only the signatures that its sender held when it was made, so every request in a queue would get the next
-// head's. Both ends of a pipeline therefore remember the last few that the connection has carried. docs/extensions.md has the format.
+// head's. Both ends of a pipeline therefore remember the last few that the connection has carried. api/README.md has the format.
 
 const (
 	// A note is its mark, a slot and an offset. No grant or reply starts with either mark.

@@ -13,7 +13,7 @@ import (
 )
 
 // A hybrid signature is longer than the rest of a short answer, and all answers at one head repeat it. So a response is
-// sent cut: without the long signatures that its receiver holds. docs/extensions.md has the format.
+// sent cut: without the long signatures that its receiver holds. docs/specification.md has the format.
 
 const (
 	// heldSignatures has room for the latest two heads of two logs and of their auditors.

@@ -23,7 +23,7 @@ malformed. The phone keeps the rest of that round, and goes on in the draft's wa
 
 ## The argument
 
-[The manual](../docs/extensions.md#descents) has the steps. A page starts at `read`, where the owner knows the count, and opens the versions up to u, the greatest in its last rise q. The claim is about
+[The manual](../docs/specification.md#descents) has the steps. A page starts at `read`, where the owner knows the count, and opens the versions up to u, the greatest in its last rise q. The claim is about
 one page: if a contact accepts a value for a version v that the page opened, at any head, and finishes monitoring, then that is the owner's value or one of the two rejects a proof. It needs only
 that the owner later climbs its map and checks every distinguished entry, by either kind of question. So pages, updates and recaps can follow each other in any order. Let the contact's search end at t.
 

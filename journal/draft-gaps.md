@@ -1,7 +1,7 @@
 # Where the draft left us a choice
 
 These are the places where we could read draft-ietf-keytrans-protocol-06 in two ways, or where following
-it gives less than one would expect. `docs/extensions.md` states the outcome for implementers.
+it gives less than one would expect. `docs/specification.md` states the outcome for implementers.
 
 ## Two readings
 

@@ -94,7 +94,7 @@ Waits are those of the first row above, unless a row says otherwise. [One core](
 
 One replica on one core holds a P-256 log of 4 million labels and 1.4 million heads, with its files in the page cache, and answers over
 plain, unrouted HTTPS. It runs on an idle virtual machine with 32 cores (AMD EPYC, with AVX2 and no AVX-512). Release 0.2.0 and 5cf4cfb
-ran alternately, on the same three seeds, each with its own defaults. So only the newer uses [the short form](../docs/extensions.md#the-short-form),
+ran alternately, on the same three seeds, each with its own defaults. So only the newer uses [the short form](../api/README.md#the-short-form),
 the compact encoding and [vector code](../kt/vrf/README.md). Each figure is a median of three runs, with their range for the server. Server time is that of all the nodes.
 
 | Operation | Server, µs, 0.2.0 | Server, µs, now | Client, µs, now | kB, 0.2.0 | kB, now |

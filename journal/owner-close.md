@@ -34,7 +34,7 @@ path, and not the bottom. For k versions in a window, the tops together are a bi
 
 ## The argument
 
-[Security](../docs/extensions.md#why-closing-needs-no-positions) has the short form. Here are the cases. Both phones hold the final head, so each
+[Security](../docs/specification.md#why-closing-needs-no-positions) has the short form. Here are the cases. Both phones hold the final head, so each
 entry has one prefix root. The contact accepted version v with commitment c, in a search that ended at t, and t is after the owner's
 `start`, since earlier monitoring covered the rest. Let l and r be the nearest entries on each side of t, t itself counting as r, that the owner
 inspected. They are ancestors of t, because the inspected entries include their own parents.

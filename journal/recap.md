@@ -11,7 +11,7 @@ distinguished entry anyway, and we estimated that three in four missed versions 
 
 If a version was added by itself, and is still the greatest in the next distinguished entry D, the log names D
 and proves nothing. Owner monitoring then has to find that version, with that commitment, as the greatest in D.
-[The manual](../docs/extensions.md#recaps) has the steps.
+[The manual](../docs/specification.md#recaps) has the steps.
 
 The proofs that we drop are there so that no contact can be shown a value that the owner never sees.
 

@@ -115,5 +115,5 @@ would take away, while they still run, the only means by which a late phone can 
   start-up, since every repeated step syncs the folder again, and the truncation after a failed sync.
   Each has since been given a test of its own, which fails without it: `TestTheManifestThatAStartHasReadOutlastsAPowerCut`
   and `TestAStatementWhoseSyncFailedIsNotLeftInTheFile`.
-- A short JavaScript program, following `docs/extensions.md`, reproduced both commitments of the
+- A short JavaScript program, following `docs/specification.md`, reproduced both commitments of the
   3-million receipt, a statement's signature, and the final root from the tiles. It did not cover kept proofs.

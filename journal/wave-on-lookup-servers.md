@@ -67,7 +67,7 @@ A table at that size has a few dozen leaves under each lowest node, so a full-si
 
 ## The proof to the final head
 
-We did not serve it as static tiles. A retired log's [archive](../docs/extensions.md#retirement) already is such tiles, and by its format a proof takes
+We did not serve it as static tiles. A retired log's [archive](../docs/specification.md#retirement) already is such tiles, and by its format a proof takes
 three tiles of 8 kB and the index, where the search for the seal takes 19 kB in one request, before its short form. The tiles would come from a CDN,
 but they hold no timestamps. A view update shows that the ancestors of a phone's frontier are no earlier than its own head. Without that, an
 entry that was distinguished for a contact could fail to be so for the owner. So tiles prove consistency, which is all that the archive claims, and a phone

@@ -49,7 +49,7 @@ Ed25519 signature       %x
                         %x
 SHA-256(signature)      %x
 `, classicalSeed, quantumSeed, config.VRFKey, hash(public), config.Hash(), hash(signed), signature[:32], signature[32:64], hash(signature))
-	if manual := string(must(os.ReadFile("../docs/extensions.md"))); !strings.Contains(strings.ReplaceAll(manual, "\r\n", "\n"), figures) {
+	if manual := string(must(os.ReadFile("../docs/specification.md"))); !strings.Contains(strings.ReplaceAll(manual, "\r\n", "\n"), figures) {
 		t.Errorf("the manual lacks these figures:%s", figures)
 	}
 	vectors.Pin(t, "hybrid-suite", []vectors.Case[any, any]{{

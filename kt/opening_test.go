@@ -8,7 +8,7 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// docs/extensions.md has this example.
+// docs/specification.md has this example.
 func TestAnOpeningFollowsFromTheNonce(t *testing.T) {
 	all := func(b byte) kt.Hash { return kt.Hash(bytes.Repeat([]byte{b}, 32)) }
 	sent := kt.UpdateRequest{Label: []byte("bea"), Greatest: kt.Some[kt.Version](5), Values: [][]byte{{0}, []byte("\x00key")}, Nonce: all(1)}

@@ -9,7 +9,7 @@ import (
 
 // The short form of a search's response leaves out each hash that its receiver has already: from an
 // earlier path in the same response, or from a Top. ExpandSearch restores the draft's bytes.
-// Nothing but the request and the log decides what is left out. docs/extensions.md has the format.
+// Nothing but the request and the log decides what is left out. api/README.md has the format.
 
 // resultSameLeaf is resultOtherLeaf, with the leaf that was last sent for the same key.
 const resultSameLeaf = 4

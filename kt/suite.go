@@ -17,7 +17,7 @@ const (
 )
 
 // Ed25519MLDSA44 signs with both Ed25519 and ML-DSA-44, and has the VRF of Ed25519.
-// Its number is for private use, and docs/extensions.md specifies it.
+// Its number is for private use, and docs/specification.md specifies it.
 const Ed25519MLDSA44 Suite = 0xF001
 
 // MaxSignatureSize is the length of the longest signature of any suite.

@@ -1,6 +1,6 @@
 // Package archive reads and writes what remains of a retired log: static files from which a late
 // phone proves its head against the final one, and finds the successor. Nothing in them is trusted.
-// The package opens no file or connection itself. The format is specified in docs/extensions.md.
+// The package opens no file or connection itself. The format is specified in docs/specification.md.
 package archive
 
 import (

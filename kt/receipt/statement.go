@@ -1,6 +1,6 @@
 // Package receipt is the paperwork of retiring a log: devices' closing statements, the frozen list
 // of cohorts, the receipt, and the checks that anyone can make of them. It opens no file or
-// connection. The formats are specified in docs/extensions.md.
+// connection. The formats are specified in docs/specification.md.
 package receipt
 
 import (

@@ -48,7 +48,7 @@ func (r *rig) awaitRest() {
 	until(func() bool { return r.scheduler.Held() == 0 && r.pipes.Unsent() == 0 })
 }
 
-// The rest of these helpers are a second client, written from docs/extensions.md.
+// The rest of these helpers are a second client, written from api/README.md.
 const hello, request, answer, refusal, heartbeat = 0, 1, 2, 3, 4
 
 func frame(kind byte, call uint32, payload []byte) []byte {
