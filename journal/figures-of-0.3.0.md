@@ -73,7 +73,7 @@ Waits are those of the first row above, unless a row says otherwise. [One core](
 | Lookup p99 of 10 ms on one machine, at a tenth of full size | | Not measured |
 | No failed lookup while a server dies, and a p99 of 100 ms | The p99 was at most 55 ms, but lookups failed in three of five faults | **Missed** |
 | One round trip for a first lookup of a moved label | One, if the phone or its edge server [guesses](../docs/client.md) that it has moved | Met in part |
-| 80% of capacity at five times the load, and one token at most doubling others' p99 | See [overload](../internal/transport/admission/README.md#measuring-it) | Met in part |
+| 80% of capacity at five times the load, and one token at most doubling others' p99 | See [overload](../internal/transport/admission/README.md) | Met in part |
 | A restarted lookup server is back in 2 minutes | 33 s for the new log. For the old, 101 s on 169 cores and 127 s on 128. | Met on 169 |
 | Update p99 of 2.5 s, and 6 s mid-move | 3.4 and 4.8 s. In the last quarter, 8.1 and 12.3. | **Missed** |
 | Head age p99 of 2 s | 1.7 s, and 2.2 over the whole run | **Missed** |
@@ -135,7 +135,7 @@ On this machine, every target for one core is missed:
 
 The bare handler uses `net/http`. The targets name one on the replica's own, faster HTTP stack, which we did not measure, and against which the ratios
 would be worse. The last two targets were met [with AVX-512](../kt/vrf/README.md), on 30,000 labels.
-[Overload](../internal/transport/admission/README.md#measuring-it) has the figures of `bench overload`, for a core that is offered more than it can take.
+[Overload](../internal/transport/admission/README.md) has the figures of `bench overload`, for a core that is offered more than it can take.
 
 The fastest other implementation known to us, katie, was measured at 949 µs for a search of one version
 and 3,764 µs for 16, in memory with no network and a million labels. We did not run it ourselves.

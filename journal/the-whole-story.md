@@ -111,7 +111,7 @@ Waits are those of the move, unless a row names the wave.
 | Writes resume within 1.5 s of losing a leader | 1.1 and 1.4 s | Met |
 | Sync of 500 with a p99 of 250 ms | 803 ms | **Missed** |
 | 450 bytes of disk a version, beyond its value | About 590 | **Missed** |
-| 80% of capacity at five times the load, and one token at most doubling others' p99 | See [overload](../internal/transport/admission/README.md#measuring-it) | Met in part |
+| 80% of capacity at five times the load, and one token at most doubling others' p99 | See [overload](../internal/transport/admission/README.md) | Met in part |
 
 We have not measured the wave on an auditor's word at full size, a tenth of full size on one machine, or a million lookups a second.
 

@@ -13,7 +13,7 @@ A head is signed only once most witnesses have answered, so every confirmed upda
 
 **What we did not build.** Having `down` record the last head would need no change to the witness, but misses a cluster that was killed. A stamp of the file's inode misses a snapshot.
 
-**What is left.** A snapshot that includes the cache folder, or a restore on another machine that keeps the files' times of change. [No rule can see those](restored-auditor-signs-a-fork.md#why-no-rule-in-the-auditor-can-mend-it).
+**What is left.** A snapshot that includes the cache folder, or a restore on another machine that keeps the files' times of change. [No rule can see those](restored-auditor-signs-a-fork.md).
 
 **Test.** `TestUpNoticesARestoreThatLeavesNoTraceInTheFolder` fails without the fix. The script `rollback` now requires the new refusal, and then the old one with the marks deleted. No test restores a folder before a trial `recover`.
 
