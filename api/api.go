@@ -66,7 +66,7 @@ type Request struct {
 	// the wire. A Transport ignores Tops, and with Short may leave its reply in that form, for an edge to pass on.
 	Short bool
 	Tops  kt.HeldTops
-	// Landmarks is the same for the requests of a batch that close a sealed log. It goes no further than the first server.
+	// Landmarks lists the held tops, as Tops does, for a batch's requests that close a sealed log. It goes no further than the first server.
 	Landmarks kt.HeldTops
 	// Room, if set, is memory that a Transport may overwrite, and use for the reply's Body. Only one call at a time may have it.
 	Room []byte

@@ -14,7 +14,7 @@ const (
 
 	// SearchType is the Accept header of a Request with ThenSearch.
 	SearchType = "application/x-keyferry-search"
-	// CrossingType is that of a Request that is Crossing.
+	// CrossingType is the Accept header of a Request with Crossing.
 	CrossingType = "application/x-keyferry-crossing"
 
 	HeaderMinSize = "Keyferry-Min-Size" // Request.MinSize, in decimal

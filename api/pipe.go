@@ -12,7 +12,7 @@ import (
 const (
 	// PipelineProtocol is what a caller offers in the TLS handshake, in place of HTTP, to get a pipeline.
 	PipelineProtocol = "keyferry-pipeline/1"
-	// NamedPipelineProtocol is the same, except that the caller's hello is its name. Servers before 0.7.0 lack it.
+	// NamedPipelineProtocol is like PipelineProtocol, except that the caller's hello holds its name. Servers before 0.7.0 lack it.
 	NamedPipelineProtocol = "keyferry-pipeline/2"
 	// MaxPipedRequest bounds a request on a pipeline, its token included.
 	MaxPipedRequest = 8 << 10
@@ -38,7 +38,7 @@ var ErrMalformedPiped = Errorf(Invalid, "malformed search on a pipeline")
 
 // PipedRequest is a Request as it travels on a pipeline.
 type PipedRequest struct {
-	// Path is that of the log's URL, such as "/old". It chooses among the logs of one server.
+	// Path is the path of the log's URL, such as "/old". It chooses among the logs of one server.
 	Path                  []byte
 	Op                    Op
 	Body, Token           []byte

@@ -33,7 +33,7 @@ type HTTPOptions struct {
 	// included. A reply that keeps arriving is waited for. It defaults to 2 s, and stretches
 	// towards SlowTimeout for an address that is silent or far away.
 	Timeout time.Duration
-	// SlowTimeout is the same for every other request. It defaults to 20 s.
+	// SlowTimeout takes the place of Timeout for every other request. It defaults to 20 s.
 	SlowTimeout time.Duration
 }
 

@@ -24,7 +24,7 @@ func (l Log) String() string { return fmt.Sprintf("log %d (%x)", l.Index, l.ID[:
 type Head struct {
 	Log Log
 	kt.SignedRoot
-	// Timestamp is that of the last entry. It is zero for a head taken from an archive.
+	// Timestamp is the time of the head's last entry. It is zero for a head taken from an archive.
 	Timestamp kt.Timestamp
 	// Sealed says that this is the log's final head.
 	Sealed bool

@@ -188,7 +188,7 @@ func (m *meter) announce(ctx context.Context) {
 
 type unannouncedKey struct{}
 
-// unannounced is for round trips that are made behind a gate.
+// unannounced returns a context whose round trips report no progress, for a caller that holds a gate. See announce.
 func unannounced(ctx context.Context) context.Context {
 	return context.WithValue(ctx, unannouncedKey{}, true)
 }

@@ -216,7 +216,7 @@ func (m *comparison) link(ctx context.Context, l *state.Log, theirs fork.Shown) 
 	return err
 }
 
-// outrun is for a stranger's head that is longer than any that the device can get. The shorter branch of a fork can only
+// outrun handles an anonymously fetched head that is longer than any that the device can get. The shorter branch of a fork can only
 // refuse to link the two. It returns an alarm if it can show a fork in some other way.
 func (m *comparison) outrun(ctx context.Context, l *state.Log, theirs fork.Shown, failure error) error {
 	d, own := m.d, l.View.Head()

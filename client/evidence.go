@@ -20,7 +20,7 @@ var ErrEvidence = lasting(api.Invalid, "not evidence of a fork")
 // Fork is what evidence proves: a log has signed for two different roots at one size, or for two heads of which
 // the longer cannot extend the shorter.
 type Fork struct {
-	// Configuration is that of the log. Anyone can make a log and fork it, so compare it with
+	// Configuration identifies the log that forked. Anyone can make a log and fork it, so compare it with
 	// the one that you trust.
 	Configuration kt.Configuration
 	Size          kt.Size

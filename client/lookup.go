@@ -123,7 +123,7 @@ func newResolver(d *device, e fetch.Effort, queries []*monitor.Query) *resolver 
 	return &resolver{d: d, effort: e, open: slices.Clone(queries)}
 }
 
-// resultsOf is for queries that are done.
+// resultsOf turns finished queries into results, after checking them against recoveries and unconfirmed seals.
 func resultsOf(ctx context.Context, d *device, queries []*monitor.Query) (results []Result, err error) {
 	judgeLosses(ctx, d, queries)
 	results = make([]Result, len(queries))

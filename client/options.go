@@ -19,7 +19,7 @@ import (
 // Options configures a Client. [ParseBundle] returns a directory's, which is safer than writing them
 // by hand. Configuration, URLs, Transport and Storage are required.
 type Options struct {
-	// Configuration is that of the directory's first log. Every later log's is verified from it, or by a notice.
+	// Configuration describes the directory's first log. Every later log's configuration is verified from it, or by a notice.
 	Configuration kt.Configuration
 	// Pins are the final heads of sealed logs, as far as the app knows them. See [Pin].
 	Pins []Pin

@@ -12,7 +12,7 @@ type Found struct {
 	Value      []byte
 	Opening    Opening
 	Commitment Hash
-	// FirstCommitment is that of version 0, which every search proves.
+	// FirstCommitment is the commitment to version 0, which every search proves.
 	FirstCommitment Hash
 	Ticket          Ticket
 	// Terminal is the entry at which the search ended.

@@ -23,7 +23,7 @@ type Updated struct {
 	// Lacked is the timestamp of the last entry before Position that the response covers, so the versions were added after
 	// that time. It is zero if Position is only an upper bound.
 	Lacked Timestamp
-	// Time is that of Position, if the versions are Proven, and otherwise zero.
+	// Time is the timestamp of the entry at Position if the versions are Proven, and otherwise zero.
 	Time Timestamp
 }
 

@@ -126,7 +126,7 @@ func (m *messenger) distrusts(label, value []byte) bool {
 // fails or is cut short starts the watch too, with nobody having seen them.
 func (m *messenger) shownFile() string { return filepath.Join(m.home, "keys-shown") }
 
-// beginWatching is for a device that has never published, or has lost its state. Monitor watches only what is owned,
+// beginWatching owns the account on a device that has never published, or has lost its state. Monitor watches only what is owned,
 // and only from then on, so the user has to vouch for the keys that are there now.
 func (m *messenger) beginWatching(ctx context.Context) error {
 	current, err := m.directory.Own(ctx, []byte(m.account))

@@ -100,7 +100,7 @@ func (m *messenger) resume(ctx context.Context, current client.Answer) (client.A
 	return current, m.requireSound(current)
 }
 
-// requireSound is for an edit that may have been saved.
+// requireSound checks the account's current value after an edit that may have been saved.
 func (m *messenger) requireSound(current client.Answer) error {
 	if !m.soundIn(current) {
 		return errRemoved

@@ -154,7 +154,7 @@ func operatorsFolder(_ context.Context, f *deploy.Folder) error {
 	return err
 }
 
-// currentFolder is for a command whose effect lasts, and so must not rest on an outdated folder.
+// currentFolder requires an operator's folder that is up to date, as every command with a lasting effect must.
 func (a *app) currentFolder(needed deploy.Attendance) func(context.Context, *deploy.Folder) error {
 	return func(ctx context.Context, f *deploy.Folder) error {
 		if err := operatorsFolder(ctx, f); err != nil {
@@ -181,7 +181,7 @@ func (a *app) heardFlag(cmd *cobra.Command) *cobra.Command {
 	return cmd
 }
 
-// viewersFolder is for a command that only watches. The operator's will do too.
+// viewersFolder requires the viewer's folder or the operator's, for a command that only watches.
 func viewersFolder(_ context.Context, f *deploy.Folder) error {
 	if !f.Credentials().Identity.Role.IsPerson() {
 		return fmt.Errorf("%s is a node's bundle, not the operator's folder or the viewer's", f.Dir)

@@ -88,7 +88,7 @@ func addressOf(b []byte) uintptr { return uintptr(unsafe.Pointer(unsafe.SliceDat
 
 var standIn atomic.Pointer[func([]byte)]
 
-// StandInForDisk is for tests. It has Resident and Touch call fetch, and read nothing themselves, until undo is called.
+// StandInForDisk lets a test replace the disk. Until undo is called, Resident and Touch call fetch and read nothing themselves.
 func StandInForDisk(fetch func([]byte)) (undo func()) {
 	standIn.Store(&fetch)
 	return func() { standIn.Store(nil) }

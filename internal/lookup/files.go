@@ -10,7 +10,7 @@ import (
 	"keyferry.example/keyferry/internal/store/paged"
 )
 
-// WriteFiles is for a builder of logs, in place of Run. It writes all that the server would load, from one cell that
+// WriteFiles lets a builder of logs make a server's files without calling Run. It writes all that the server would load, from one cell that
 // need not be in the layout, so that the server's first start is like any restart.
 func (s *Server) WriteFiles(ctx context.Context, from *layout.Cell) error {
 	env, config := s.storage.env, s.storage.config

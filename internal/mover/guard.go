@@ -99,7 +99,8 @@ func (m *mover) look(ctx context.Context, logs operator.Pair, state *protocol.Mo
 	return outlook{min(state.Marks.Swept+epoch.Rank(share*float64(epoch.EndRank)), m.weigher.limit(state, logs.From.Period)), trouble}
 }
 
-// seesFilling is for a move that was under way when its log died, and has come back with it. A log that does not answer is held for that.
+// seesFilling reports whether a recovery has copied into the target. That stops a move which was under way when its log died, and has
+// come back with the log. A target that does not answer counts as not filled, since its outage holds the move anyway.
 func (m *mover) seesFilling(ctx context.Context, to *layout.Log) bool {
 	labels := &protocol.Labels{Each: [][]byte{protocol.TopicFilling.Label(to.ID())}}
 	_, err := operator.ToAny(ctx, m.Net, protocol.ReadRecord, operator.InTurn(to.Cells, operator.Draw()), labels, operator.PollLimit)

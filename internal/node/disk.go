@@ -55,7 +55,7 @@ func (d *ownDisk) watch(ctx context.Context) {
 	}
 }
 
-// ownDisks are those of one log.
+// ownDisks lists the disks that a node uses for one log.
 type ownDisks []*ownDisk
 
 // findOwnDisks guards and returns the disks that are mounted at an instance's folders, given its server's data and mirror_data.

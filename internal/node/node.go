@@ -43,7 +43,7 @@ type Options struct {
 	Release string
 	// Linger is how long a stopping node goes on serving after it reports that it is not ready.
 	Linger time.Duration
-	// MemoryLimit is that of a container which the node has to itself. It replaces the cluster file's memory.
+	// MemoryLimit is the memory limit of a container that the node has to itself. It replaces the cluster file's memory.
 	MemoryLimit int64
 	// Dial opens connections to other nodes.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)

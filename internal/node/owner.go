@@ -30,7 +30,7 @@ var ownerFile = durable.File{Name: "owner", Magic: "keyferry owner 1\n"}
 // owner tells a node from every other, in any deployment.
 type owner struct {
 	layout.Identity
-	// LogID is that of its log. The registrar has none, and takes the deployment's first.
+	// LogID is the ID of the node's log. The registrar has no log, and takes the deployment's first.
 	LogID kt.Hash
 }
 

@@ -44,7 +44,7 @@ type LogErasure struct {
 	Log string `json:"log"`
 	// From is a size that the log had reached before the first batch, if a recovery may have filled it.
 	From kt.Size `json:"from_size,omitempty"`
-	// Size is that of a head which shows the erasure, or of the final head if the log is sealed.
+	// Size is the size of a head that shows the erasure, or of the final head if the log is sealed.
 	Size kt.Size `json:"tree_size,omitempty"`
 	// Time is that head's, unless the log is sealed.
 	Time kt.Timestamp `json:"timestamp,omitempty"`

@@ -24,7 +24,7 @@ type Operator struct {
 	Layout layout.Source
 }
 
-// DefaultRate is that of a move that was given none.
+// DefaultRate is the labels a second at which a move runs if it was given no rate.
 const DefaultRate = protocol.DefaultRate
 
 // Pace limits a move. A field left at zero keeps what the move has, or for a new one takes its default.

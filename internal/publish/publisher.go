@@ -37,7 +37,7 @@ type Publisher struct {
 	Left func() []chain.End
 
 	mu        sync.Mutex
-	standings map[kt.Hash]standing // by the log's ID
+	logStates map[kt.Hash]logState // by the log's ID
 	published map[kt.Hash]kt.Size  // likewise: the size of the latest head that showed a row
 	turn      int                  // spreads calls over the replicas
 }
@@ -74,7 +74,7 @@ func (p *Publisher) route(ctx context.Context, call rowsCall, rows []Row) ([]Res
 	// The old log alone says where a label lives, so a row reaches a log only once each earlier one has ended or sent it on.
 	logs := p.Operator.Layout().Logs
 	for _, log := range logs {
-		s := p.standingOf(log)
+		s := p.stateOf(log)
 		if s.ended {
 			continue
 		}
@@ -99,7 +99,7 @@ func (p *Publisher) route(ctx context.Context, call rowsCall, rows []Row) ([]Res
 
 // pace holds a large batch back until a log's lookup servers have applied the rows before it. A log commits rows faster
 // than a small lookup server can apply them, and a server that lags refuses every phone which has seen a later head.
-func (p *Publisher) pace(ctx context.Context, log *layout.Log, s standing, rows int) {
+func (p *Publisher) pace(ctx context.Context, log *layout.Log, s logState, rows int) {
 	p.mu.Lock()
 	size := p.published[log.ID()]
 	p.mu.Unlock()
@@ -143,7 +143,7 @@ func cut(attempts []*attempt) (calls [][]*attempt) {
 }
 
 // callIn gives an outcome to each attempt whose label has not left a log. It fails only with a *ProofError.
-func (p *Publisher) callIn(ctx context.Context, call rowsCall, log *layout.Log, s standing, attempts []*attempt) error {
+func (p *Publisher) callIn(ctx context.Context, call rowsCall, log *layout.Log, s logState, attempts []*attempt) error {
 	if s.obstacle != "" {
 		postpone(attempts, s.obstacle)
 		return nil

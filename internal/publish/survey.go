@@ -16,8 +16,8 @@ import (
 // surveyPause is the time between surveys.
 const surveyPause = time.Second
 
-// standing is what the last survey found of one log. It only saves time and spares the log: the log itself decides on each row.
-type standing struct {
+// logState is what the last survey found of one log. It only saves time and spares the log: the log itself decides on each row.
+type logState struct {
 	ended     bool     // a later log has taken over every label
 	obstacle  string   // why it cannot be asked anything now
 	full      string   // why it should be given no new value now
@@ -26,12 +26,12 @@ type standing struct {
 	lookups   []string // its lookup servers that are ready
 }
 
-func (p *Publisher) standingOf(log *layout.Log) standing {
+func (p *Publisher) stateOf(log *layout.Log) logState {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	s, surveyed := p.standings[log.ID()]
+	s, surveyed := p.logStates[log.ID()]
 	if !surveyed {
-		return standing{obstacle: inLog(log, "it has only just been added")}
+		return logState{obstacle: inLog(log, "it has only just been added")}
 	}
 	return s
 }
@@ -40,7 +40,7 @@ func (p *Publisher) standingOf(log *layout.Log) standing {
 func (p *Publisher) Ready() bool {
 	running := false
 	for _, log := range p.Operator.Layout().Logs {
-		if s := p.standingOf(log); s.obstacle != "" {
+		if s := p.stateOf(log); s.obstacle != "" {
 			return false
 		} else if !s.ended {
 			running = true
@@ -61,29 +61,29 @@ func (p *Publisher) Watch(ctx context.Context) error {
 func (p *Publisher) Survey(ctx context.Context) {
 	logs, left := p.Operator.Layout().Logs, p.Left()
 	_ = host.Each(p.Operator.Host, len(logs), len(logs), func(i int) error { // no job fails
-		if p.standingOf(logs[i]).ended {
+		if p.stateOf(logs[i]).ended {
 			return nil
 		}
 		s := p.survey(ctx, logs[i], left)
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		if p.standings == nil {
-			p.standings = map[kt.Hash]standing{}
+		if p.logStates == nil {
+			p.logStates = map[kt.Hash]logState{}
 		}
-		p.standings[logs[i].ID()] = s
+		p.logStates[logs[i].ID()] = s
 		return nil
 	})
 }
 
-func (p *Publisher) survey(ctx context.Context, log *layout.Log, left []chain.End) (s standing) {
+func (p *Publisher) survey(ctx context.Context, log *layout.Log, left []chain.End) (s logState) {
 	o := p.Operator
 	if len(log.Cells) == 0 || slices.ContainsFunc(left, func(end chain.End) bool { return end.Log == log.ID() }) {
-		return standing{ended: true}
+		return logState{ended: true}
 	}
 	// A later log that is silent must not stop the labels that have not moved. If it has taken over, this one is
 	// sealed or closed at its witnesses, and so saves nothing.
 	if ending, _ := o.Ending(ctx, log, o.Layout().After(log.Name)); ending != operator.Unended {
-		return standing{ended: true}
+		return logState{ended: true}
 	}
 	servers, sealed := o.Survey(ctx, log), false
 	for _, n := range layout.ReplicasOf(log.VotingCells()) {

@@ -32,10 +32,11 @@ type change struct {
 	// tokenKey authorised a user's update. It is zero for the operator's writes.
 	tokenKey tokenkey.Use
 	// rule returns what to write, or nil to wait for the next head, until it calls settle.
-	rule func(*standing) *write.Draft
+	rule func(*labelAtHead) *write.Draft
 	// isCopy marks a value from the previous log. A full log takes it, since it can be moved itself only once that move has ended.
 	isCopy bool
-	// class is the same for all changes that are driven together. A lone write goes with the users' updates, whatever its class.
+	// class is the write's class. All changes that are driven together have one class.
+	// A lone write goes with the users' updates, whatever its class.
 	class protocol.WriteClass
 
 	settled  bool
@@ -47,28 +48,28 @@ type change struct {
 	due      bool // proposal is to be submitted in this round
 }
 
-// standing is a label as one head shows it.
-type standing struct {
+// labelAtHead is a label as one head shows it.
+type labelAtHead struct {
 	store.Record
 	*change
 	head   *epoch.Head
 	frozen bool // below the fence
 }
 
-func (s *standing) settle() *write.Draft {
+func (s *labelAtHead) settle() *write.Draft {
 	s.settled = true
 	return nil
 }
 
 // draft returns the write that adds one of the operator's values to the label.
-func (s *standing) draft(kind epoch.Kind, value []byte) *write.Draft {
+func (s *labelAtHead) draft(kind epoch.Kind, value []byte) *write.Draft {
 	return &write.Draft{Kind: kind, Label: s.label, First: kt.Version(s.Count()), Values: write.Open(value)}
 }
 
 // add returns what brings a user's values a step closer to being saved. Below the fence they
 // belong in the next log, so a label with a value waits for a mover to tombstone it, and one
 // without gets a tombstone with nothing to copy.
-func (s *standing) add(values []epoch.OpenedValue) *write.Draft {
+func (s *labelAtHead) add(values []epoch.OpenedValue) *write.Draft {
 	switch {
 	case !s.frozen:
 		return &write.Draft{Kind: epoch.Value, Label: s.label, First: kt.Version(s.Count()), Values: values}
@@ -134,7 +135,7 @@ func (w *writer) decideAll(ctx context.Context, v *follow.View, changes []*chang
 	full := w.refusalOfValues(v.Head)
 	if len(changes) == 1 {
 		c := changes[0]
-		err := w.decide(v, c, new(standing), full)
+		err := w.decide(v, c, new(labelAtHead), full)
 		// One value's proofs are far cheaper with those of its round of submissions. Many would hold that up.
 		if err == nil && c.due && len(c.proposal.Values) > 1 {
 			w.prepare([]*proposal{c.proposal}, nil)
@@ -142,7 +143,7 @@ func (w *writer) decideAll(ctx context.Context, v *follow.View, changes []*chang
 		return err
 	}
 	return inTurns(ctx, w.env.Scheduler, admission.Write, changes, func(chunk []*change, yield func()) error {
-		s, due := new(standing), make([]*proposal, 0, len(chunk))
+		s, due := new(labelAtHead), make([]*proposal, 0, len(chunk))
 		for _, c := range chunk {
 			if err := w.decide(v, c, s, full); err != nil {
 				return err
@@ -167,7 +168,7 @@ func inTurns[T any](ctx context.Context, s *admission.Scheduler, class admission
 }
 
 // decide applies a change's rule to the label as v shows it. It overwrites s, which is too large to make for each label.
-func (w *writer) decide(v *follow.View, c *change, s *standing, full error) error {
+func (w *writer) decide(v *follow.View, c *change, s *labelAtHead, full error) error {
 	s.change, s.head, s.frozen = c, v.Head, w.bits.Rank(c.hash) < v.Head.Marks.Fenced
 	if err := loadLabel(v, w.bits, c.hash, v.Size(), &s.Record); err != nil {
 		return err

@@ -19,7 +19,7 @@ import (
 )
 
 // The old log alone says where a label lives. So until it is sealed, a label's first write in
-// this log, other than its copy, needs the old log's word that the label has left.
+// this log, other than its copy, needs the old log to confirm that the label has left.
 
 const (
 	leftLimit = 1500 * time.Millisecond
@@ -28,8 +28,9 @@ const (
 	mostLeftCalls = 4096
 )
 
-// gated reports whether a change needs that word. A label with two versions has had it, unless they are a recovery's copy and its erasure.
-func (c *change) gated() bool {
+// needsMoveCheck reports whether the previous log must confirm that the label has left. A label with two versions has been
+// confirmed already, unless they are a recovery's copy and its erasure.
+func (c *change) needsMoveCheck() bool {
 	p := c.proposal
 	return c.due && !c.cleared && (p.First <= 1 || c.onlyBars) && (p.Kind == epoch.Value || p.Kind == epoch.Erase && len(p.Values) > 0)
 }
@@ -39,7 +40,7 @@ func (w *writer) gate(ctx context.Context, changes []*change) error {
 	if w.cell.Place().Log.Predecessor == "" || w.predecessorSealed.Load() {
 		return nil
 	}
-	changes = slices.DeleteFunc(slices.Clone(changes), func(c *change) bool { return !c.gated() })
+	changes = slices.DeleteFunc(slices.Clone(changes), func(c *change) bool { return !c.needsMoveCheck() })
 	if len(changes) == 0 {
 		return nil
 	}

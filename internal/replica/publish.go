@@ -109,7 +109,7 @@ func (w *writer) publishHere(ctx context.Context, rows *protocol.RowBatch) (*pro
 }
 
 // publish is add for values that come with a publication. A tombstone in their place has none.
-func (s *standing) publish(values []epoch.OpenedValue, published epoch.Publication) *write.Draft {
+func (s *labelAtHead) publish(values []epoch.OpenedValue, published epoch.Publication) *write.Draft {
 	draft := s.add(values)
 	if draft != nil && draft.Kind == epoch.Value {
 		draft.Published = published
@@ -126,7 +126,7 @@ type publishing struct {
 }
 
 // state returns what a row is judged by. It reports false if the store has applied a later row or erasure, whose head is not signed yet.
-func (s *standing) state(loss protocol.Loss) (label labelState, signed bool) {
+func (s *labelAtHead) state(loss protocol.Loss) (label labelState, signed bool) {
 	published, since := s.Published()
 	label = labelState{
 		versions: kt.Version(s.Count()), published: published,
@@ -142,7 +142,7 @@ func (s *standing) state(loss protocol.Loss) (label labelState, signed bool) {
 
 // rule writes a revision in the same write as its value. The sequencers admit that write only if the label has had no
 // other since the head that the rule saw, so the comparison of revisions is atomic with it.
-func (p publishing) rule(s *standing) *write.Draft {
+func (p publishing) rule(s *labelAtHead) *write.Draft {
 	label, signed := s.state(p.loss)
 	if !signed {
 		return nil

@@ -200,7 +200,7 @@ type put struct {
 	result    *protocol.PutResult
 }
 
-func (p put) rule(s *standing) *write.Draft {
+func (p put) rule(s *labelAtHead) *write.Draft {
 	switch p.intent {
 	case protocol.Tombstone:
 		return p.tombstone(s)
@@ -220,13 +220,13 @@ func (p put) rule(s *standing) *write.Draft {
 	}
 }
 
-func (p put) end(s *standing, outcome protocol.Outcome) *write.Draft {
+func (p put) end(s *labelAtHead, outcome protocol.Outcome) *write.Draft {
 	p.result.Outcome = outcome
 	return s.settle()
 }
 
 // load takes one record of an import.
-func (p put) load(s *standing) *write.Draft {
+func (p put) load(s *labelAtHead) *write.Draft {
 	label, signed := s.state(p.loss)
 	if !signed {
 		return nil
@@ -246,7 +246,7 @@ func (p put) load(s *standing) *write.Draft {
 }
 
 // create writes version 0 if the label is absent, and compares it otherwise.
-func (p put) create(s *standing) *write.Draft {
+func (p put) create(s *labelAtHead) *write.Draft {
 	switch {
 	case s.Count() > 0:
 		return p.compare(s)
@@ -263,7 +263,7 @@ func (p put) create(s *standing) *write.Draft {
 	}
 }
 
-func (p put) compare(s *standing) *write.Draft {
+func (p put) compare(s *labelAtHead) *write.Draft {
 	opening, value, _ := s.Value(0)
 	switch {
 	case s.Count() == 1 && s.Tombstoned(): // it never had a value in this log
@@ -279,7 +279,7 @@ func (p put) compare(s *standing) *write.Draft {
 }
 
 // mark changes a label's publication for a recovery. Each change leaves the label out of step, so no late row gains by it.
-func (p put) mark(s *standing) *write.Draft {
+func (p put) mark(s *labelAtHead) *write.Draft {
 	if s.Count() == 0 {
 		return p.end(s, protocol.Absent)
 	}
@@ -309,7 +309,7 @@ func (p put) mark(s *standing) *write.Draft {
 	return p.compare(s)
 }
 
-func (p put) tombstone(s *standing) *write.Draft {
+func (p put) tombstone(s *labelAtHead) *write.Draft {
 	switch {
 	case s.Tombstoned():
 		return p.end(s, protocol.Saved)
@@ -321,7 +321,7 @@ func (p put) tombstone(s *standing) *write.Draft {
 }
 
 // erase leaves a label with one value that can be opened: its tombstone, or a mark of erasure.
-func (p put) erase(s *standing) *write.Draft {
+func (p put) erase(s *labelAtHead) *write.Draft {
 	if s.Count() == 0 {
 		return p.end(s, protocol.Absent)
 	}
@@ -345,7 +345,7 @@ func (p put) erase(s *standing) *write.Draft {
 
 // eraseAndBar is put.erase, and also refuses the rows that are on their way. Such a row may be a label's first, or may name
 // its last mark of erasure. So each erasure leaves a mark of its own, which it knows by the opening, even where there is no value to destroy.
-func (p put) eraseAndBar(s *standing) *write.Draft {
+func (p put) eraseAndBar(s *labelAtHead) *write.Draft {
 	if s.Count() == 0 {
 		p.result.Outcome = protocol.Absent
 	}
@@ -368,19 +368,19 @@ func (p put) eraseAndBar(s *standing) *write.Draft {
 }
 
 // endsErased reports whether the last version of a label that has some is a mark of erasure.
-func (s *standing) endsErased() bool { return s.isMark(kt.Version(s.Count() - 1)) }
+func (s *labelAtHead) endsErased() bool { return s.isMark(kt.Version(s.Count() - 1)) }
 
-func (s *standing) isMark(v kt.Version) bool {
+func (s *labelAtHead) isMark(v kt.Version) bool {
 	_, value, _ := s.Value(v)
 	return bytes.Equal(value, erasedMark)
 }
 
-func (s *standing) lastOpening() kt.Opening {
+func (s *labelAtHead) lastOpening() kt.Opening {
 	opening, _, _ := s.Value(kt.Version(s.Count() - 1))
 	return opening
 }
 
-func (s *standing) opens(v kt.Version) bool {
+func (s *labelAtHead) opens(v kt.Version) bool {
 	_, _, ok := s.Value(v)
 	return ok
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // spares returns the version that an EraseAgain keeps: the label's last, or if that is a tombstone, the one that was moved.
-func (p put) spares(s *standing) (kept kt.Version, _ bool) {
+func (p put) spares(s *labelAtHead) (kept kt.Version, _ bool) {
 	last := s.Count() - 1
 	if s.Tombstoned() {
 		last--
@@ -37,7 +37,7 @@ func (p put) givesUp(opening kt.Opening) bool {
 // together, so no head shows the label as erased, and no phone meets a destroyed value before its mark. The second destroys.
 // The version in which the kept value was saved stays, since a recovery to a head before the mark needs it.
 // A label that has moved gets its mark in the next log.
-func (p put) spare(s *standing, kept kt.Version) *write.Draft {
+func (p put) spare(s *labelAtHead, kept kt.Version) *write.Draft {
 	marked, first := kept > 0 && s.isMark(kept-1), kept // first is the earliest version that stays
 	if marked {
 		if first--; first > 0 && s.Position(first) == s.Position(kept) { // so the first write added both
@@ -58,7 +58,7 @@ func (p put) spare(s *standing, kept kt.Version) *write.Draft {
 
 // markAndRestate adds a mark of erasure, and then the label's last value again. A label that is in step with its source stays so.
 // Any other is marked as erased, since the version that stays may be its first in this log.
-func (s *standing) markAndRestate(last kt.Version) *write.Draft {
+func (s *labelAtHead) markAndRestate(last kt.Version) *write.Draft {
 	if last == 0 { // a first version may be the copy of a label that has not left the previous log
 		s.onlyBars, s.cleared = true, false
 	}

@@ -121,7 +121,7 @@ func doubtful(cause error) error {
 }
 
 // isSaved reports whether the label has every one of the update's values. An earlier request may have had only the first of them.
-func (u *update) isSaved(s *standing) bool {
+func (u *update) isSaved(s *labelAtHead) bool {
 	if u.next+uint64(len(u.values)) > uint64(s.Count()) {
 		return false
 	}
@@ -133,7 +133,7 @@ func (u *update) isSaved(s *standing) bool {
 	return true
 }
 
-func (u *update) rule(s *standing) *write.Draft {
+func (u *update) rule(s *labelAtHead) *write.Draft {
 	switch count := uint64(s.Count()); {
 	case count > u.next:
 		switch {

@@ -46,7 +46,7 @@ func (o Operator) series(kind string, about *layout.Log, key []byte) *series {
 	return &series{logs: o, prefix: slices.Concat([]byte(protocol.RegistrarPrefix+kind+"/"), id[:], key), in: about.Name}
 }
 
-// seriesAfterSeal is for records that cannot exist until the log that they are about is sealed.
+// seriesAfterSeal returns a series of records that cannot exist until the log that they describe is sealed.
 func (o Operator) seriesAfterSeal(kind string, about *layout.Log, key []byte) *series {
 	s := o.series(kind, about, key)
 	s.ended = true

@@ -12,7 +12,7 @@ import (
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
-// bufferSize is that of each stream of records. Sorting 110 million takes 420 streams.
+// bufferSize is the bytes buffered for each stream of records. Sorting 110 million takes 420 streams.
 const bufferSize = 64 << 10
 
 // records reads a stretch of a file as records of one size.

@@ -25,8 +25,8 @@ import (
 
 var errUnsettled = errors.New("some are still hearing from their peers, or hold an epoch that the sequencers lack")
 
-// clearance is how far a leader has come in ruling out a later head.
-type clearance struct {
+// rollbackCheck records how far a leader has come in ruling out that the log once signed a later head.
+type rollbackCheck struct {
 	granted atomic.Bool
 	vouched atomic.Pointer[kt.Size] // the size that the operator has vouched for, in place of the witnesses
 	// reserved is the size of a head that the log may have signed before it went back to the epoch
@@ -37,20 +37,20 @@ type clearance struct {
 }
 
 // vouchedFor reports whether the operator's word stands. It ends with the next head.
-func (c *clearance) vouchedFor(now *view) bool {
+func (c *rollbackCheck) vouchedFor(now *view) bool {
 	size := c.vouched.Load()
 	return size != nil && *size == now.Frontier.Size
 }
 
 // heed cancels the operator's word if a witness objects. Otherwise the word would prevail once that witness fell silent.
-func (c *clearance) heed(heard poll, now *view) {
+func (c *rollbackCheck) heed(heard poll, now *view) {
 	if c.vouched.Load() != nil && heard.objection(&now.Snapshot) != nil {
 		c.vouched.Store(nil)
 	}
 }
 
 // await records what the leader is waiting for, and logs it if the remedy has changed.
-func (c *clearance) await(logger *slog.Logger, cause error) {
+func (c *rollbackCheck) await(logger *slog.Logger, cause error) {
 	before := c.pending.Swap(&cause)
 	if before == nil || errors.Is(*before, errUnwitnessed) != errors.Is(cause, errUnwitnessed) {
 		logger.Warn("waiting to rule out a later head", "cause", cause)
@@ -59,25 +59,25 @@ func (c *clearance) await(logger *slog.Logger, cause error) {
 
 // describeWait adds to a sequencer's status what its log is waiting for, and where its witnesses stand.
 func (l *leader) describeWait(status *protocol.SequencerState) {
-	if cause := l.clearance.pending.Load(); cause != nil && status.Halted == "" {
+	if cause := l.rollbackCheck.pending.Load(); cause != nil && status.Halted == "" {
 		status.Waiting, status.Unwitnessed = (*cause).Error(), errors.Is(*cause, errUnwitnessed)
 	}
 	if err := l.closed(); err != nil && status.Halted == "" && !status.Sealed {
 		status.Waiting, status.Unwitnessed = err.Error(), false
 	}
-	latest, polled := l.canvass.poll(layout.Names(l.env.Log().Witnesses)), l.clearance.polled.Load()
+	latest, polled := l.witnessRound.poll(layout.Names(l.env.Log().Witnesses)), l.rollbackCheck.polled.Load()
 	now := l.machine.view() // read last, so that no answer is ahead of it
 	if latest.wanted.Size > 0 && !now.Sealed() {
 		status.Witnesses = latest.describe(&now.Snapshot)
-	} else if polled != nil && !l.clearance.granted.Load() {
+	} else if polled != nil && !l.rollbackCheck.granted.Load() {
 		status.Witnesses = polled.describe(&now.Snapshot)
 	}
 }
 
-// seekClearance makes one attempt to clear the leader for work.
-func (l *leader) seekClearance(ctx context.Context) error {
+// checkRollback makes one attempt to rule out a later head. The leader signs nothing until one succeeds.
+func (l *leader) checkRollback(ctx context.Context) error {
 	if err := l.ruleOutLaterHead(ctx); err != nil {
-		l.clearance.await(l.env.Logger, err)
+		l.rollbackCheck.await(l.env.Logger, err)
 		return err
 	}
 	// A log of release 0.5.0 starts without reserving, and so does one that was reseeded beside empty witnesses.
@@ -86,8 +86,8 @@ func (l *leader) seekClearance(ctx context.Context) error {
 			return err
 		}
 	}
-	l.clearance.granted.Store(true)
-	l.clearance.pending.Store(nil)
+	l.rollbackCheck.granted.Store(true)
+	l.rollbackCheck.pending.Store(nil)
 	return nil
 }
 
@@ -103,12 +103,12 @@ func (l *leader) ruleOutLaterHead(ctx context.Context) error {
 		return err
 	}
 	now := l.machine.view()
-	l.clearance.heed(heard, now)
-	if err := heard.clears(&now.Snapshot, l.env.Self.Log, l.clearance.vouchedFor(now)); err != nil {
+	l.rollbackCheck.heed(heard, now)
+	if err := heard.clears(&now.Snapshot, l.env.Self.Log, l.rollbackCheck.vouchedFor(now)); err != nil {
 		return err // a later attempt may find the log warm after all
 	}
 	if now.Pending != nil && heard.reservedBeyond(&now.Snapshot) {
-		l.clearance.reserved.Store(uint64(now.Cursor().Epochs))
+		l.rollbackCheck.reserved.Store(uint64(now.Cursor().Epochs))
 	}
 	return nil
 }
@@ -121,8 +121,8 @@ func (l *leader) hearWitnesses(ctx context.Context) (poll, error) {
 			return heard, err
 		}
 	}
-	l.clearance.heed(heard, l.machine.view()) // now, since the attempt may fail at the cells
-	l.clearance.polled.Store(&heard)
+	l.rollbackCheck.heed(heard, l.machine.view()) // now, since the attempt may fail at the cells
+	l.rollbackCheck.polled.Store(&heard)
 	return heard, nil
 }
 
@@ -176,11 +176,11 @@ func (l *leader) vouch(ctx context.Context, latest *kt.Size) (*rpc.None, error) 
 	switch {
 	case err != nil:
 		return nil, err
-	case l.clearance.granted.Load() && l.clearance.pending.Load() == nil:
+	case l.rollbackCheck.granted.Load() && l.rollbackCheck.pending.Load() == nil:
 	case *latest != now.Frontier.Size:
 		return nil, api.Errorf(api.Invalid, "the sequencers' latest head has size %d, not %d", now.Frontier.Size, *latest)
-	case !l.clearance.vouchedFor(now):
-		l.clearance.vouched.Store(latest)
+	case !l.rollbackCheck.vouchedFor(now):
+		l.rollbackCheck.vouched.Store(latest)
 		l.env.Logger.Warn("the operator vouches that the log has no later head", "size", *latest)
 	}
 	return &rpc.None{}, nil
@@ -191,7 +191,7 @@ func (l *leader) serving() error {
 	if err := l.machine.view().refusal(); err != nil {
 		return err
 	}
-	if !l.clearance.granted.Load() {
+	if !l.rollbackCheck.granted.Load() {
 		return api.Errorf(api.Unavailable, "the sequencers have yet to rule out a later head")
 	}
 	if err := l.closed(); errors.Is(err, errUnpolled) {

@@ -20,7 +20,7 @@ import (
 )
 
 // Leases cover only the ranks at or above the horizon, which runs ahead of the fence. Each request for a lease
-// acknowledges the horizon of the last, and the fence passes a rank only once every lessee has acknowledged it.
+// acknowledges the horizon of the last, and the fence passes a rank only once every leaseholder has acknowledged it.
 // That needs no clock. A cloned server has two processes, and one can acknowledge for both. So the fence also
 // waits until the leases that covered a rank have run out, by the uptimes of most sequencers.
 
@@ -36,7 +36,7 @@ const (
 	peerLimit = time.Second
 )
 
-// clearing is what a leader has heard from the lessees and from the other sequencers.
+// clearing is what a leader has heard from the leaseholders and from the other sequencers.
 type clearing struct {
 	mu              sync.Mutex
 	acks            map[string]ack            // by server
@@ -63,10 +63,10 @@ func (c *clearing) begin(uptime time.Duration) {
 	c.outlasted, c.outlastedVoters = map[string]epoch.Rank{}, map[string]uint64{}
 }
 
-func (c *clearing) hear(lessees []protocol.Lessee) {
+func (c *clearing) hear(leaseholders []protocol.Leaseholder) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, l := range lessees {
+	for _, l := range leaseholders {
 		if before := c.acks[l.Name]; l.Name != "" {
 			c.acks[l.Name] = ack{max(before.horizon, l.Horizon), max(before.voters, l.Voters)}
 			c.voterAcks[l.Incarnation] = max(c.voterAcks[l.Incarnation], l.Voters)
@@ -74,12 +74,12 @@ func (c *clearing) hear(lessees []protocol.Lessee) {
 	}
 }
 
-// count returns the rank that every lessee has acknowledged, and those who keep that from passing the committed one.
+// count returns the rank that every leaseholder has acknowledged, and those who keep that from passing the committed one.
 func (c *clearing) count(g *state.Clearing) (cleared epoch.Rank, missing []string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	cleared = g.Horizon
-	for _, l := range g.Lessees {
+	for _, l := range g.Leaseholders {
 		acknowledged := g.Cleared
 		if a := c.acks[l.Name]; a.voters >= g.Voters.Serial {
 			acknowledged = max(acknowledged, a.horizon)
@@ -106,7 +106,7 @@ func reachedByMost[V ~uint64](bySequencer map[string]V, sequencers int) V {
 	return values[len(values)-most]
 }
 
-// fenceLimit returns how far the lessees and their leases let the fence go.
+// fenceLimit returns how far the leaseholders and their leases let the fence go.
 func (l *leader) fenceLimit(now *view) epoch.Rank {
 	return min(now.Clearing.Cleared, l.clearing.outlastedByMost(len(l.env.Log().Sequencers)))
 }
@@ -136,7 +136,7 @@ func (l *leader) startClearing(ctx context.Context) error {
 	l.clearing.mu.Lock()
 	l.clearing.unconfirmed = unconfirmed
 	for _, name := range slices.Sorted(maps.Keys(l.clearing.acks)) { // this leader's layout may lack some
-		command.Servers = append(command.Servers, state.Lessee{Name: name})
+		command.Servers = append(command.Servers, state.Leaseholder{Name: name})
 	}
 	l.clearing.mu.Unlock()
 	if len(unconfirmed) > 0 {
@@ -202,18 +202,18 @@ func nextHorizon(s *state.Snapshot, period time.Duration) epoch.Rank {
 }
 
 // enrolled returns the state of a log that has not halted, as of some instant during the call
-// at which every lessee that has not resigned was enrolled.
-func (l *leader) enrolled(ctx context.Context, lessees []protocol.Lessee) (*view, error) {
-	var servers []state.Lessee
-	for _, lessee := range lessees {
+// at which every leaseholder that has not resigned was enrolled.
+func (l *leader) enrolled(ctx context.Context, leaseholders []protocol.Leaseholder) (*view, error) {
+	var servers []state.Leaseholder
+	for _, leaseholder := range leaseholders {
 		switch {
-		case lessee.Name == "":
+		case leaseholder.Name == "":
 			servers = append(servers, state.Listed(l.env.Log())...)
-		case !lessee.Resigned:
-			servers = append(servers, state.Lessee{Name: lessee.Name, Process: lessee.Process})
+		case !leaseholder.Resigned:
+			servers = append(servers, state.Leaseholder{Name: leaseholder.Name, Process: leaseholder.Process})
 		}
 	}
-	unenrolled := func(now *view) []state.Lessee {
+	unenrolled := func(now *view) []state.Leaseholder {
 		if !now.Clearing.Started {
 			return nil
 		}
@@ -229,7 +229,7 @@ func (l *leader) enrolled(ctx context.Context, lessees []protocol.Lessee) (*view
 		return nil, err
 	}
 	now := l.machine.view()
-	if slices.ContainsFunc(servers, func(s state.Lessee) bool { return !now.Clearing.Has(state.Lessee{Name: s.Name}) }) {
+	if slices.ContainsFunc(servers, func(s state.Leaseholder) bool { return !now.Clearing.Has(state.Leaseholder{Name: s.Name}) }) {
 		return nil, api.Errorf(api.Unavailable, "a server was released while it asked for a lease")
 	}
 	return now, now.refusal()
@@ -262,5 +262,5 @@ func (c *clearing) describe(status *protocol.Clearing, now *view) {
 		status.Unconfirmed = c.unconfirmed
 	}
 	status.AwaitsLeases = c.awaitsLeases
-	status.Silent = slices.DeleteFunc(slices.Clone(c.silent), func(name string) bool { return !now.Clearing.Has(state.Lessee{Name: name}) })
+	status.Silent = slices.DeleteFunc(slices.Clone(c.silent), func(name string) bool { return !now.Clearing.Has(state.Leaseholder{Name: name}) })
 }

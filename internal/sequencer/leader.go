@@ -33,16 +33,16 @@ const (
 // What it knows beyond the replicated state, the next leader learns afresh.
 type leader struct {
 	*sequencer
-	reign     *consensus.Reign[state.Outcome]
-	clearance clearance
-	intake    *intake
-	tally     tally
-	canvass   canvass
-	yielding  atomic.Bool // while it looks for a follower that reaches the witnesses
-	holds     holds
-	clearing  clearing
-	amending  *host.Slots   // one, so that each amendment sees the one before
-	padTo     atomic.Uint64 // the size that the operator wants reached before the seal
+	reign         *consensus.Reign[state.Outcome]
+	rollbackCheck rollbackCheck
+	intake        *intake
+	tally         tally
+	witnessRound  witnessRound
+	yielding      atomic.Bool // while it looks for a follower that reaches the witnesses
+	holds         holds
+	clearing      clearing
+	amending      *host.Slots   // one, so that each amendment sees the one before
+	padTo         atomic.Uint64 // the size that the operator wants reached before the seal
 	// foretold is a signed head that was shown to this leader while it awaited the head of that size.
 	foretold atomic.Pointer[kt.SignedRoot]
 
@@ -61,7 +61,7 @@ type leader struct {
 func (s *sequencer) lead(ctx context.Context, reign *consensus.Reign[state.Outcome]) {
 	now := s.env.Host.Uptime()
 	l := &leader{sequencer: s, reign: reign, intake: newIntake(s.env), amending: host.NewSlots(s.env.Host, 1, maxAmendments), due: now + min(firstEpoch, s.env.Log().Period), ended: now}
-	l.canvass.calls = map[string]witnessCall{}
+	l.witnessRound.calls = map[string]witnessCall{}
 	l.clearing.begin(now)
 	s.machine.noteMove()
 	s.leading.Store(l)
@@ -78,10 +78,10 @@ func (s *sequencer) lead(ctx context.Context, reign *consensus.Reign[state.Outco
 
 func (l *leader) step(ctx context.Context) error {
 	switch now := l.machine.view(); {
-	case now.halted != "", now.Sealed() && l.clearance.granted.Load():
+	case now.halted != "", now.Sealed() && l.rollbackCheck.granted.Load():
 		return l.env.Host.Wait(ctx, nil, host.Forever)
-	case !l.clearance.granted.Load():
-		return l.seekClearance(ctx)
+	case !l.rollbackCheck.granted.Load():
+		return l.checkRollback(ctx)
 	case l.closed() != nil:
 		return l.closed()
 	case now.Pending != nil:

@@ -61,15 +61,15 @@ func (l *leader) lease(ctx context.Context, q *protocol.Renewal) (*protocol.Prom
 	if err := cmp.Or(l.revocation(), l.serving()); err != nil {
 		return nil, err
 	}
-	l.clearing.hear(q.Lessees)
-	now, err := l.enrolled(ctx, q.Lessees)
+	l.clearing.hear(q.Leaseholders)
+	now, err := l.enrolled(ctx, q.Leaseholders)
 	if err != nil {
 		return nil, err
 	}
-	if err := l.admitLessee(q.Lessees); err != nil {
+	if err := l.admitLeaseholder(q.Leaseholders); err != nil {
 		return nil, err
 	}
-	if now.Inherits() || uint64(now.Frontier.Size) < l.clearance.reserved.Load() { // a phone may hold that head, and tombstones in it
+	if now.Inherits() || uint64(now.Frontier.Size) < l.rollbackCheck.reserved.Load() { // a phone may hold that head, and tombstones in it
 		return nil, api.Errorf(api.Unavailable, "the sequencers have yet to learn their latest head from the cells")
 	}
 	if now.Sealed() && !now.warm { // a sealed log may have been restored whole, with old token keys, and its servers need no lease of its own

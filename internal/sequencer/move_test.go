@@ -42,7 +42,7 @@ func (c *cluster) keepAcknowledging() {
 	for last := new(protocol.Promise); ; c.Sleep(time.Second) {
 		var renewal protocol.Renewal
 		for _, v := range c.voters {
-			renewal.Lessees = append(renewal.Lessees, protocol.Lessee{Name: v.Name, Horizon: last.Horizon, Voters: last.Voters.Serial})
+			renewal.Leaseholders = append(renewal.Leaseholders, protocol.Leaseholder{Name: v.Name, Horizon: last.Horizon, Voters: last.Voters.Serial})
 		}
 		if promise, err := call(c, protocol.Renew, &renewal); err == nil {
 			last = promise

@@ -36,23 +36,23 @@ func TestOneSequencersUptimeOutlastsNoLease(t *testing.T) {
 	}
 }
 
-func TestARankIsClearedOnlyByEveryLessee(t *testing.T) {
-	g := &state.Clearing{Lessees: []state.Lessee{{Name: "a"}, {Name: "b"}}, Voters: protocol.VoterSet{Serial: 7}, Horizon: 300, Cleared: 100}
+func TestARankIsClearedOnlyByEveryLeaseholder(t *testing.T) {
+	g := &state.Clearing{Leaseholders: []state.Leaseholder{{Name: "a"}, {Name: "b"}}, Voters: protocol.VoterSet{Serial: 7}, Horizon: 300, Cleared: 100}
 	var c clearing
 	c.begin(0)
 	for _, step := range []struct {
-		heard   protocol.Lessee
+		heard   protocol.Leaseholder
 		cleared epoch.Rank
 		missing int
 	}{
-		{protocol.Lessee{Name: "a", Horizon: 900, Voters: 7}, 100, 1},
-		{protocol.Lessee{Name: "stranger", Horizon: 300, Voters: 7}, 100, 1},
-		{protocol.Lessee{Name: "b", Horizon: 200, Voters: 6}, 100, 1},
-		{protocol.Lessee{Name: "b", Horizon: 200, Voters: 7}, 200, 0},
-		{protocol.Lessee{Name: "b"}, 200, 0}, // it has restarted
-		{protocol.Lessee{Name: "b", Horizon: 900, Voters: 7}, 300, 0},
+		{protocol.Leaseholder{Name: "a", Horizon: 900, Voters: 7}, 100, 1},
+		{protocol.Leaseholder{Name: "stranger", Horizon: 300, Voters: 7}, 100, 1},
+		{protocol.Leaseholder{Name: "b", Horizon: 200, Voters: 6}, 100, 1},
+		{protocol.Leaseholder{Name: "b", Horizon: 200, Voters: 7}, 200, 0},
+		{protocol.Leaseholder{Name: "b"}, 200, 0}, // it has restarted
+		{protocol.Leaseholder{Name: "b", Horizon: 900, Voters: 7}, 300, 0},
 	} {
-		c.hear([]protocol.Lessee{step.heard})
+		c.hear([]protocol.Leaseholder{step.heard})
 		if cleared, missing := c.count(g); cleared != step.cleared || len(missing) != step.missing {
 			t.Errorf("after %+v, rank %d is cleared and %v are missing", step.heard, cleared, missing)
 		}

@@ -114,7 +114,7 @@ func (s *sequencer) fitFollowers(ctx context.Context) map[string]bool {
 // this leader holds the operator's word, since an heir would lack those.
 func (s *sequencer) fitHeirs(ctx context.Context) []string {
 	l, now := s.leading.Load(), s.machine.view()
-	if l == nil || !now.warm || l.clearance.vouchedFor(now) {
+	if l == nil || !now.warm || l.rollbackCheck.vouchedFor(now) {
 		return nil
 	}
 	if own := s.signerState(now); own != nil && own.Trouble == "" { // an heir with a slow signer would hand the lead back
@@ -160,11 +160,11 @@ func (s *sequencer) peers() []*layout.Node {
 }
 
 // isReplaceable reports whether an heir might gain something, and would lose nothing with this leader's memory. That holds the
-// operator's word. It also holds the clearance by which lookups go on, which an heir is sure to get only if the log is warm.
+// operator's word. It has also passed the rollback check by which lookups go on, which an heir is sure to get only if the log is warm.
 func (l *leader) isReplaceable(ctx context.Context, now *view) bool {
-	cause, cleared := l.clearance.pending.Load(), l.clearance.granted.Load()
+	cause, cleared := l.rollbackCheck.pending.Load(), l.rollbackCheck.granted.Load()
 	if cause != nil && (cleared || errors.Is(*cause, errUnwitnessed)) && l.reachesWitnesses(ctx) {
 		return false // they would tell any leader the same
 	}
-	return !l.clearance.vouchedFor(now) && (!cleared || l.warm(ctx))
+	return !l.rollbackCheck.vouchedFor(now) && (!cleared || l.warm(ctx))
 }

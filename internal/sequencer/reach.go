@@ -108,7 +108,7 @@ func (s *sequencer) watchReach(ctx context.Context) error {
 		if l != nil {
 			s.yieldIfClockIsWrong(ctx, now)
 		}
-		waits := l != nil && now.halted == "" && !now.Sealed() && (now.Pending != nil || !l.clearance.granted.Load())
+		waits := l != nil && now.halted == "" && !now.Sealed() && (now.Pending != nil || !l.rollbackCheck.granted.Load())
 		switch this := (wait{l, now.Frontier.Size}); {
 		case !waits:
 			last = wait{}

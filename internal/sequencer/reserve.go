@@ -18,17 +18,17 @@ import (
 // reserve returns once the panel consents to the head that an entry gives the pending epoch, and to the padding after it.
 func (l *leader) reserve(ctx context.Context, now *view, entry kt.LogEntry) error {
 	h, began := l.env.Host, l.env.Host.Uptime()
-	defer l.clearance.pending.Store(nil)
-	l.canvass.aim(&now.Snapshot, entry)
+	defer l.rollbackCheck.pending.Store(nil)
+	l.witnessRound.aim(&now.Snapshot, entry)
 	for review := began + stuckAfter; ; {
-		news, names := l.canvass.answered.Next(), layout.Names(l.env.Log().Witnesses)
+		news, names := l.witnessRound.answered.Next(), layout.Names(l.env.Log().Witnesses)
 		if now = l.machine.view(); now.halted != "" {
 			return now.refusal()
 		}
 		l.askWitnesses(ctx, names)
-		poll := l.canvass.poll(names)
-		l.clearance.heed(poll, now)
-		consent, appoint := poll.decide(&now.Snapshot, l.clearance.vouchedFor(now))
+		poll := l.witnessRound.poll(names)
+		l.rollbackCheck.heed(poll, now)
+		consent, appoint := poll.decide(&now.Snapshot, l.rollbackCheck.vouchedFor(now))
 		if appoint != nil {
 			l.env.Logger.Info("seating witnesses", "seats", appoint.Seats, "vouched", appoint.Vouched)
 			if _, err := l.propose(ctx, appoint); err != nil {
@@ -41,7 +41,7 @@ func (l *leader) reserve(ctx context.Context, now *view, entry kt.LogEntry) erro
 			return nil
 		}
 		if h.Uptime() >= review {
-			l.clearance.await(l.env.Logger, poll.obstacle(&now.Snapshot, l.env.Self.Log))
+			l.rollbackCheck.await(l.env.Logger, poll.obstacle(&now.Snapshot, l.env.Self.Log))
 			l.yieldIfCutFromWitnesses(ctx, poll)
 			review = h.Uptime() + reachPause
 		}
@@ -55,7 +55,7 @@ func (l *leader) reserve(ctx context.Context, now *view, entry kt.LogEntry) erro
 // so a witness that is slower than the majority still keeps up.
 func (l *leader) askWitnesses(ctx context.Context, names []string) {
 	for _, name := range names {
-		reservation := l.canvass.begin(name, l.env.Host.Uptime())
+		reservation := l.witnessRound.begin(name, l.env.Host.Uptime())
 		if reservation == nil {
 			continue
 		}
@@ -68,7 +68,7 @@ func (l *leader) askWitnesses(ctx context.Context, names []string) {
 			if !taken {
 				_ = l.hear(ctx, name, held) // a halt shows in the view, and any other failure is met again at the next call
 			}
-			l.canvass.end(answer{name: name, state: held, willing: taken}, l.env.Host.Uptime())
+			l.witnessRound.end(answer{name: name, state: held, willing: taken}, l.env.Host.Uptime())
 		})
 	}
 }

@@ -108,7 +108,7 @@ func (s *sequencer) handle() {
 	})
 	protocol.Renew.HandleFrom(s.env.Mux, func(ctx context.Context, caller layout.Identity, q *protocol.Renewal) (*protocol.Promise, error) {
 		s.contacts.note(caller, s.env.Host.Uptime())
-		return asLeader(ctx, s, (*leader).lease, &protocol.Renewal{Lessees: q.From(caller)})
+		return asLeader(ctx, s, (*leader).lease, &protocol.Renewal{Leaseholders: q.From(caller)})
 	})
 	protocol.AwaitsSeat.HandleFrom(s.env.Mux, s.awaitsSeat)
 	witnessReachCall.Handle(s.env.Mux, s.serveWitnessReach)
@@ -151,10 +151,10 @@ func (s *sequencer) awaitSuccession([]struct{}) (struct{}, error) {
 	return struct{}{}, nil
 }
 
-// inSuccession reports whether a leader is being elected, or this one is at its first attempt at clearance.
+// inSuccession reports whether a leader is being elected, or this one is at its first attempt at the rollback check.
 func (s *sequencer) inSuccession() bool {
 	if l := s.leading.Load(); l != nil {
-		return !l.clearance.granted.Load() && l.machine.view().halted == "" && l.clearance.pending.Load() == nil
+		return !l.rollbackCheck.granted.Load() && l.machine.view().halted == "" && l.rollbackCheck.pending.Load() == nil
 	}
 	return s.node.Electing() || s.node.Status().Leader == s.env.Self.Name
 }

@@ -112,7 +112,7 @@ func (s *sequencer) admitVote(ctx context.Context, caller layout.Identity, b *pr
 	return asLeader(ctx, s, (*leader).vote, b)
 }
 
-// joinVoter implements protocol.JoinVoter. It needs no clearance, since after a cold start that waits for the voters.
+// joinVoter implements protocol.JoinVoter. It needs no rollback check, since after a cold start that waits for the voters.
 func (s *sequencer) joinVoter(ctx context.Context, caller layout.Identity, id *incarnation.ID) (*incarnation.ID, error) {
 	l, roster := s.leading.Load(), s.node.Roster()
 	if l == nil {

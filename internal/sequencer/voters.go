@@ -13,7 +13,7 @@ import (
 
 // Below the horizon a server takes the word of most voters. That is safe only if one of the processes that it hears has voted on
 // each head. So the voters have a serial number, which rises before a head rests on another layout or on a new process.
-// A word counts only under the asker's own serial number, and nothing more is cleared until every lessee has acknowledged the new one.
+// A word counts only under the asker's own serial number, and nothing more is cleared until every leaseholder has acknowledged the new one.
 // A replaced process acknowledges nothing. If such processes could make a majority, the leader also waits out their leases.
 
 // recordVoters commits which replicas vote in a layout, and the latest process of each, if they have changed.
@@ -36,13 +36,13 @@ func recorded(g *state.Clearing, log *layout.Log, processes []incarnation.ID) bo
 	return g.Voters.Digest == protocol.VotersDigest(log) && !slices.ContainsFunc(processes, unknown)
 }
 
-// admitLessee refuses a lease to a voter that has been superseded, which would otherwise speak under its successor's serial number.
-// It must be called after the state for the lease has been read. The caller is the first of its request's lessees.
-func (l *leader) admitLessee(lessees []protocol.Lessee) error {
-	if len(lessees) == 0 || lessees[0].Incarnation == (incarnation.ID{}) || !l.node.Roster().Stamp().Known.Supersedes(lessees[0].Name, lessees[0].Incarnation) {
+// admitLeaseholder refuses a lease to a voter that has been superseded, which would otherwise speak under its successor's serial number.
+// It must be called after the state for the lease has been read. The caller is the first of its request's leaseholders.
+func (l *leader) admitLeaseholder(leaseholders []protocol.Leaseholder) error {
+	if len(leaseholders) == 0 || leaseholders[0].Incarnation == (incarnation.ID{}) || !l.node.Roster().Stamp().Known.Supersedes(leaseholders[0].Name, leaseholders[0].Incarnation) {
 		return nil
 	}
-	return api.Errorf(api.Unavailable, "another process has since started as %s", lessees[0].Name)
+	return api.Errorf(api.Unavailable, "another process has since started as %s", leaseholders[0].Name)
 }
 
 // formerVotersMaySpeak reports whether most holders of some partition could still give their word under an earlier serial number.

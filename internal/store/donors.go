@@ -20,7 +20,7 @@ import (
 type Donors struct {
 	Host host.Host
 	Net  rpc.Network
-	// Patience is for a caller that can turn to another donor. Without it, each call gets longestClone.
+	// Patience limits each call, for a caller that can turn to another donor. Without it, each call gets longestClone.
 	Patience *Patience
 }
 
@@ -39,7 +39,7 @@ const (
 // so it starts short, and grows each time that it runs out. It is safe for concurrent use.
 type Patience struct{ extra atomic.Int64 }
 
-// Reset is for when a copy is complete.
+// Reset drops the extra time that calls have been given. Call it once a copy is complete.
 func (p *Patience) Reset() { p.extra.Store(0) }
 
 func (p *Patience) limit() time.Duration {

@@ -19,7 +19,7 @@ import (
 const (
 	manifestFile                  = "store"
 	manifestFormat checked.Format = "KFSTORE\x02"
-	// earlierManifestFormat is that of releases up to 0.5.0. It has the same fields, and says that no partition has been converted.
+	// earlierManifestFormat marks a manifest of releases up to 0.5.0. It has the same fields, and says that no partition has been converted.
 	earlierManifestFormat checked.Format = "KFSTORE\x01"
 )
 

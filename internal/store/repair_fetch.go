@@ -48,7 +48,7 @@ func (r *repair) needRoom(bytes int64) error {
 // inodes instead, or been full only for a moment. It is long enough for the donors to trim their journals.
 const fullRest = 5 * time.Minute
 
-// needMoreRoom is for a sweep that has filled the disk and been abandoned. It always fails.
+// needMoreRoom returns the error for a sweep that has filled the disk and been abandoned. It never returns nil.
 func (r *repair) needMoreRoom(estimate int64) error {
 	free, err := r.disk.Free()
 	if err != nil {

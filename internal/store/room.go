@@ -59,7 +59,7 @@ type usage struct {
 	each                         map[epoch.Partition]int64 // partition's part of files
 }
 
-// usage is for the writer.
+// usage measures the disk that the store takes. Only the writer may call it.
 func (s *Store) usage() usage {
 	u := usage{
 		held: s.Range(), files: s.fileBytes(), changes: s.changeBytes(), journal: s.journal.DiskBytes(), log: s.log.DiskBytes(),
@@ -116,7 +116,8 @@ func (u *usage) share(bytes int64, r epoch.Range) int64 {
 // manifestRoom is a block of most file systems.
 const manifestRoom = 4 << 10
 
-// toDrop is for a new manifest and, once the other partitions' files are gone, for taking them out of the journal.
+// toDrop returns the free bytes needed to drop the partitions outside kept: for a new manifest and, once their files
+// are gone, to take them out of the journal.
 // That is done an epoch at a time, or else by a repair, which sweeps all that is left and copies the log tree.
 func (u *usage) toDrop(kept epoch.Range) int64 {
 	freed := u.files - u.share(u.files, kept)

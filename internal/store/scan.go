@@ -64,7 +64,7 @@ func (s *Store) ScanLabels(bits epoch.Bits, shard epoch.Partition, size kt.Size,
 }
 
 // ScanLabelsFrom is ScanLabels for the rest of a partition, in order of hash from one on, until visit returns false.
-// It is for a caller that reads earlier versions too.
+// It prefetches the records of earlier versions, so use it if visit reads those.
 func (s *Store) ScanLabelsFrom(first epoch.LabelHash, size kt.Size, visit func(epoch.LabelHash, *Record) bool) error {
 	p := s.config.Bits.OfLabel(first)
 	_, last := hashesOf(s.config.Bits, p, 0, epoch.EndRank)

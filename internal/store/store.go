@@ -103,7 +103,7 @@ type Store struct {
 	failed  host.Signal
 	// keepUntil is the uptime until which the journal is kept whole for a peer that is cloning.
 	keepUntil atomic.Int64
-	// keepAfterStart is the same, for any peer that was cloning before the store was opened.
+	// keepAfterStart is like keepUntil, for any peer that was cloning before the store was opened.
 	keepAfterStart time.Duration
 
 	readers  readers

@@ -49,7 +49,7 @@ func (v *Survivor) Adopt(head *epoch.Head) error {
 	return v.store.acceptHead(head)
 }
 
-// Complete is for copies of one log that stopped after they had synced an epoch, and before its head. If together they hold
+// Complete finishes the last epoch in copies of one log that stopped after they had synced it, and before its head. If together they hold
 // the whole epoch, and it gives the log tree that root, each takes its head, which has no signature. Nothing is written.
 func Complete(copies []*Survivor, root kt.Hash) error {
 	for _, v := range copies {

@@ -144,7 +144,7 @@ func (s *State) Confirm(current update.Content, at kt.Timestamp) {
 	}
 }
 
-// Lose is for a recovery, which may have lost any expected version and its revocation too. No expectation keeps its excuse.
+// Lose takes every expectation's excuse away after a recovery, which may have lost an expected version and its revocation too.
 func (s *State) Lose() { s.Overtake(update.Place{Log: math.MaxInt}) }
 
 // endThrough ends the expectation at an index and those before it, and takes the excuse from the other values among them.

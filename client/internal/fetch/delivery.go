@@ -28,7 +28,7 @@ const (
 	mostHint    = time.Hour
 	// mostRest is the longest wait of work that nobody waits for, after a busy log has refused it.
 	mostRest = 8 * time.Second
-	// mostUpdateRest is the same for an update.
+	// mostUpdateRest is the longest wait of an update after a busy log has refused it.
 	mostUpdateRest = 3 * time.Second
 	// BatchPatience is the least time that a batch is waited for, however impatient lookups are.
 	BatchPatience = 5 * time.Second

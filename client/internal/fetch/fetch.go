@@ -15,7 +15,7 @@ import (
 	"keyferry.example/keyferry/kt/archive"
 )
 
-// Options are those of client.Options that say how requests travel.
+// Options holds the fields of client.Options that say how requests travel.
 type Options struct {
 	Transport api.Transport
 	Runtime   clock.Runtime

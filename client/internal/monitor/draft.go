@@ -206,7 +206,8 @@ func (d *draft) takeTombstone(version kt.Version, tombstone chain.Tombstone) {
 	}
 }
 
-// noteTombstone is for reportLateCopies, and for the duty that remains if the label is disowned.
+// noteTombstone remembers an owned label's tombstone as a contact's.
+// reportLateCopies needs it, and so does monitoring if the label is disowned.
 func (d *draft) noteTombstone(sight update.Sight, opening kt.Opening) {
 	d.r.note(d.Label, state.Contact{Versions: sight.Versions, Tombstone: sight.Tombstone, Seen: sight.Commitment, Ticket: kt.TicketOf(opening[:])})
 }

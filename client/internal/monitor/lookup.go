@@ -78,7 +78,7 @@ func (q *Query) plan(r *Round, stage Stage) {
 	}
 }
 
-// planAbsent is for a label that the log has proven absent at some size. That is the answer only if the
+// planAbsent decides what follows a proof that a label is absent at some size. The absence is the answer only if the
 // log had no seal then, since a label that is made after the seal is absent from it too.
 func (q *Query) planAbsent(r *Round, at kt.Size) {
 	switch final := r.Basis.Final; {

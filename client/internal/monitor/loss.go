@@ -82,7 +82,7 @@ func turnsOnCopy(s *state.State, current Sighting) bool {
 }
 
 // CompareCopies clears each marked label whose copy is the value that the device last verified.
-// It is for the first log. The token may not allow reading the copy, or the copy may be erased. A search for the greatest
+// Run it in the first log. The token may not allow reading the copy, or the copy may be erased. A search for the greatest
 // version then shows its commitment. If the log will show neither, the doubt stands.
 func CompareCopies(queries []*Query) Task {
 	return askCopies(queries, func(r *Round, q *Query) bool { return q.Err == nil && turnsOnCopy(r.State, q.Sighting) })

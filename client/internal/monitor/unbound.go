@@ -62,7 +62,7 @@ func (q *bindingSearch) apply(s *state.State, l *state.Log) {
 	}
 }
 
-// GiveUp is for a label whose proofs keep failing. If its watch rests on an unproven commitment whose version is now erased,
+// GiveUp handles a label whose proofs keep failing. If its watch rests on an unproven commitment whose version is now erased,
 // nothing can ever mend that. So the duty ends with a caveat. GiveUp reports whether any has.
 func (p *Pass) GiveUp(s *state.State, l *state.Log, label []byte) (gaveUp bool) {
 	known := l.Contacts[string(label)]

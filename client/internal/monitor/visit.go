@@ -73,7 +73,7 @@ func (v *visit) apply(s *state.State, l *state.Log) {
 // mostRetractions is how often one call reads a label's versions again. After that a failing proof is met as any other is.
 const mostRetractions = 2
 
-// retract is for a round in which a proof about the label has failed. If that happens twice, the damage is
+// retract counts a failed proof about the label, and takes back its unproven claims at every second failure. By then, the damage is
 // less likely in those answers than in a claim that they rest on, which came in an earlier one.
 func (v *visit) retract(s *state.State) {
 	o, log, a := v.task, v.r.Log.Index, s.Accounts[string(v.Label)]

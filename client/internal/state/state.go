@@ -13,7 +13,7 @@ import (
 	"keyferry.example/keyferry/kt/chain"
 )
 
-// State is one device's.
+// State holds everything that one device has verified.
 type State struct {
 	Trust    *Trust
 	Logs     []*Log              // the chain as far as it is known; during a call it only grows

@@ -154,7 +154,8 @@ func (s *State) InferAttempts() {
 	inferPlaces(s)
 }
 
-// InferOrder is for attempts from a release that lost the order of their calls. Any other value of the device's may have come later.
+// InferOrder fills in attempts that a release stored without the order of their calls.
+// It assumes that any other value of the device's may have come later.
 func InferOrder(s *State) {
 	s.Attempts = s.Attempts.edited(func(a *Attempt) {
 		a.Outbid = !slices.Equal(s.Sent, []kt.Hash{a.Digest})
@@ -162,7 +163,7 @@ func InferOrder(s *State) {
 	})
 }
 
-// inferPlaces is for attempts from a release that stored no places. It takes each to have replaced the version before its slot.
+// inferPlaces fills in attempts that a release stored without places. It takes each to have replaced the version before its slot.
 func inferPlaces(s *State) {
 	for i := range s.Attempts {
 		switch a := &s.Attempts[i]; {

@@ -186,7 +186,7 @@ func (s *State) take(sight Sight) {
 	}
 }
 
-// decide is for a state whose latest version this call has seen to be the current one.
+// decide returns the call's next step, once the call has seen that the state's latest version is the current one.
 func (c *Call) decide(s *State) Step {
 	s.Join(s.Latest.Place)
 	switch overtaken := s.overwritten(c.base) || c.outdated(s) || c.barred(s); {
@@ -206,7 +206,7 @@ func (c *Call) decide(s *State) Step {
 	return Step{Send, s.Latest.Next()}
 }
 
-// lookBack is for a base from a log that the label had left when the device joined. Its value is the latest, but another
+// lookBack checks a base from a log that the label had left when the device joined. The base's value is the latest, but another
 // device may have written it again, so the call conflicts unless it can read that a tombstone follows it.
 func (c *Call) lookBack(s *State) (_ Step, ok bool) {
 	for at := c.base.Place; (c.base.Kind == Value || at.Log < 0) && at.Log < s.Joined.Value.Log; at = (Place{at.Log + 1, 1}) {
@@ -302,7 +302,7 @@ func (c *Call) Offer(s *State, nonce kt.Hash, write WriteID) {
 	s.Attempts = s.Attempts.with(Attempt{Digest: c.value.Digest, Slot: slot.Value, Write: write, Nonce: nonce, Replaced: replaced, Outbid: earlier.Value.Outbid})
 }
 
-// Withdraw is for a call of whose requests for the slot none can have been carried out. It takes the value out
+// Withdraw ends a call's offer, if none of its requests for the slot can have been carried out. It takes the value out
 // of the intent, unless an earlier call put it there.
 func (c *Call) Withdraw(s *State) {
 	if c.first {

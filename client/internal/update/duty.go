@@ -30,7 +30,8 @@ func (s *State) owe(duty Duty) {
 	s.Duties = append(slices.Clip(kept), duty)
 }
 
-// oweSent is for a slot that an update cannot read. Monitoring may yet, and must then know the device's own value there.
+// oweSent records a duty for each value sent to a slot that an update cannot read.
+// Monitoring may yet read the slot, and must then recognise the device's own value.
 func (s *State) oweSent() {
 	for _, digest := range s.Sent {
 		value := Content{Value, digest}

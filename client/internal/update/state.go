@@ -56,7 +56,7 @@ type Duty struct {
 	Version
 	Author     Author
 	Commitment kt.Hash
-	// Size is that of a head that held it. It is zero for a value that was sent with no answer.
+	// Size is the size of a head that held the version. It is zero for a value that was sent with no answer.
 	Size kt.Size
 }
 

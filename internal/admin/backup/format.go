@@ -41,7 +41,7 @@ type root struct {
 	Format string `json:"format"`
 	// Run numbers the last backup to have begun. It is in the name of each object that this backup writes.
 	Run uint64 `json:"run"`
-	// Manifest is that of the last backup to have finished, or zero.
+	// Manifest names the manifest of the last backup to have finished. It is zero if none has.
 	Manifest object `json:"manifest,omitzero"`
 }
 

@@ -59,7 +59,7 @@ func MakeAuditorKey(dir string, suite kt.Suite, o Options) (string, error) {
 }
 
 // AppointAuditors makes a key in the bundle of each auditor in a spec, and names it there.
-// It is for test clusters, whose operator is their auditor too. The first log's is a closing auditor.
+// Only test clusters use it, since their operator is their auditor too. The first log gets a closing auditor.
 func AppointAuditors(dir string, spec *Spec, o Options) (err error) {
 	for i, l := range spec.Logs {
 		key := &l.AuditorKey

@@ -155,7 +155,7 @@ func (f *Folder) Revision() uint64 { return f.config.Load().Revision }
 // Digest tells the folder's revision from any other with its number.
 func (f *Folder) Digest() string { return f.config.Load().digest }
 
-// BareDigest is that of [Revision].
+// BareDigest returns the configuration's digest over only the fields that release 0.4.0 keeps. See [Revision].
 func (f *Folder) BareDigest() string { return f.config.Load().bare }
 
 // Credentials returns those of the folder's owner.

@@ -17,7 +17,7 @@ type Preview struct {
 	From     uint64   `json:"from_revision"` // zero for a new deployment
 	Revision uint64   `json:"revision"`
 	Changes  []Change `json:"changes"`
-	// RegionRisks are those of the cluster after the change.
+	// RegionRisks lists the risks of the cluster's regions as they will be after the change.
 	RegionRisks []string `json:"region_risks,omitempty"`
 }
 

@@ -163,7 +163,8 @@ func (r release) check(ctx context.Context, log *layout.Log) error {
 	return api.Errorf(api.Unfinished, "no later log records its end. Run `keyferry migrate seal` or `keyferry recover` first")
 }
 
-// checkHoldsNoRecords is for a log that a recovery has left. If it was sealed, it still has the registrar's records about the logs before it.
+// checkHoldsNoRecords refuses to remove a log that a recovery has left, if it was sealed and so still has the
+// registrar's records about the logs before it.
 func (r release) checkHoldsNoRecords(ctx context.Context, log *layout.Log) error {
 	before := r.after.Log(log.Predecessor)
 	if before == nil || len(before.Cells) == 0 {

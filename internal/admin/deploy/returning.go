@@ -34,7 +34,7 @@ func (d *deployment) refuseEndedReturn(before *layout.Cluster) error {
 	return nil
 }
 
-// noteMissedErasures is for a log that gets replicas again. An erasure leaves word for a log that has none,
+// noteMissedErasures records the erasures that a log missed, when it gets replicas again. An erasure leaves a note for a log that has none,
 // but those of release 0.4.0 did not, and only the trail shows that they passed it over.
 func (d *deployment) noteMissedErasures(before *layout.Cluster) error {
 	if !d.asksLogs() {

@@ -157,9 +157,9 @@ const (
 	// AnyNodes passes over silent nodes. It is only for a step that changes nothing in the cluster, or that comes before
 	// any node runs, and for an operator who has said that the silent nodes are down.
 	AnyNodes Attendance = iota
-	// RunningNodes is for a step that must work in a disaster. It refuses only if too few nodes answer while some may be running unheard.
+	// RunningNodes suits a step that must work in a disaster. It refuses only if too few nodes answer while some may be running unheard.
 	RunningNodes
-	// MostNodes is for a step that makes a revision with no node's help. Unlike RunningNodes, it also refuses while most nodes are stopped.
+	// MostNodes suits a step that makes a config revision with no node's help. Unlike RunningNodes, it also refuses while most nodes are stopped.
 	MostNodes
 	// MostSequencers needs most sequencers of some log. No log saves anything without those, so it asks
 	// no more of the cluster than a step that writes to a log does.

@@ -27,13 +27,13 @@ type Usage struct {
 	Logs     []string `json:"logs,omitempty"`        // that it has; release 0.4.0 does not say
 	// OverflowFree is the free bytes on a replica's second volume.
 	OverflowFree uint64 `json:"overflow_free,omitempty"`
-	// Volume is the same for folders that may fill together, or zero if that is not known.
+	// Volume identifies the data folder's volume, so folders that may fill together have equal numbers. It is zero if that is not known.
 	Volume uint64 `json:"volume,omitempty"`
 	// HasMirrorData says that a lookup server has a second folder, and so keeps no history outside its share.
 	HasMirrorData bool `json:"has_mirror_data,omitempty"`
 	// MirrorInMemory says that the second folder is on tmpfs.
 	MirrorInMemory bool `json:"mirror_in_memory,omitempty"`
-	// UsableMemory is that of a lookup server's or a replica's machine, or its container's limit if that is less. MostHeap is about
+	// UsableMemory is the memory of a lookup server's or a replica's machine, or its container's limit if that is less. MostHeap is about
 	// what its heap takes of that in a move, garbage included. Release 0.6.1 says neither.
 	UsableMemory int64 `json:"usable_memory,omitempty"`
 	MostHeap     int64 `json:"most_heap,omitempty"`

@@ -76,7 +76,7 @@ func (c *Cluster) forgottenHead(log *layout.Log) (size kt.Size) {
 	return size
 }
 
-// dropMarks is for a log that the operator has vouched for, which goes on from wherever it is.
+// dropMarks deletes the witnesses' high-water marks of a log that the operator has vouched for, so that the log goes on from wherever it is.
 func (c *Cluster) dropMarks(log *layout.Log) {
 	for _, w := range log.Witnesses {
 		_ = os.Remove(c.markOf(w))

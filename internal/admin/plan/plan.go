@@ -30,7 +30,7 @@ const (
 	mostServers = 1000
 	// usualPartitions is how many a replica should hold, so that a cell's shares are even.
 	usualPartitions = 12
-	// workingDisk is for the system, the journal and files that are being rewritten.
+	// workingDisk is the bytes set aside for the system, the journal and files that are being rewritten.
 	workingDisk = 2e9
 )
 

@@ -13,8 +13,8 @@ import (
 	"keyferry.example/keyferry/kt/chain"
 )
 
-// planAgain is for a target that is full. Days may have passed while its notice gathered signatures.
-func (r *Recovery) planAgain(ctx context.Context, filled *progress, running bool) (*plan, error) {
+// planAfterCopy rechecks a recovery whose copying has finished. Days may have passed while its notice gathered signatures.
+func (r *Recovery) planAfterCopy(ctx context.Context, filled *progress, running bool) (*plan, error) {
 	p := &plan{notice: filled.Notice, abandoned: filled.Abandoned}
 	if err := r.recall(ctx, p); err != nil {
 		return p, err

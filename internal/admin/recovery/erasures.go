@@ -94,8 +94,8 @@ func (r *Recovery) gatherTrail(ctx context.Context) (whole bool, _ error) {
 	return whole, nil
 }
 
-// leaver is a label that the trail names.
-type leaver struct {
+// erasedLabel is a label in the erasure log.
+type erasedLabel struct {
 	label   []byte
 	hash    epoch.LabelHash
 	arrived time.Time // in the source, and so later than all its versions in the logs before
@@ -142,12 +142,12 @@ func (r *Recovery) atStake(f *findings, s *source, v survivor, label []byte, rec
 	return last, opens && !isErasure(record, last)
 }
 
-// noteLeaver adds a label that the trail names to some findings, with what only the operator can decide about it.
-func (r *Recovery) noteLeaver(f *findings, s *source, v survivor, hash epoch.LabelHash, label []byte, record *store.Record) {
+// noteErasedLabel adds a label that the trail names to some findings, with what only the operator can decide about it.
+func (r *Recovery) noteErasedLabel(f *findings, s *source, v survivor, hash epoch.LabelHash, label []byte, record *store.Record) {
 	if last, found := r.atStake(f, s, v, label, record); found {
 		f.unasked = append(f.unasked, r.unasked(s.log.Name, label, record.Position(last), v.timeOf(record.Position(last)))...)
 	}
-	f.leavers = append(f.leavers, leaver{label: bytes.Clone(label), hash: hash, arrived: v.timeOf(record.Position(0)), last: originalIn(v, record)})
+	f.erasedLabels = append(f.erasedLabels, erasedLabel{label: bytes.Clone(label), hash: hash, arrived: v.timeOf(record.Position(0)), last: originalIn(v, record)})
 }
 
 // settledByMove reports whether a value went to the target, or to a log that has erased it since.
@@ -217,8 +217,8 @@ func (r *Recovery) remakeErasures(_ context.Context, p *plan) error {
 			hashes = s.withheld
 		} else {
 			end, _ := p.notice.End(log.ID())
-			leavers := r.erasedIn(log.Name, end.Size, p.sources)
-			if len(leavers) == 0 {
+			erasedLabels := r.erasedIn(log.Name, end.Size, p.sources)
+			if len(erasedLabels) == 0 {
 				continue
 			}
 			if len(log.Cells) == 0 || slices.Contains(p.abandoned, log.Name) { // in case its disks are ever put back
@@ -229,7 +229,7 @@ func (r *Recovery) remakeErasures(_ context.Context, p *plan) error {
 			if err != nil {
 				return fmt.Errorf("the erasures of the sealed log %q cannot be recorded again: %w. If its replicas are never to serve again, say --lost %s", log.Name, err, log.Name)
 			}
-			for _, l := range leavers {
+			for _, l := range erasedLabels {
 				hashes = append(hashes, key.Hash(l.label))
 				p.unasked = append(p.unasked, r.unasked(log.Name, l.label, end.Size.Last(), l.arrived)...)
 			}
@@ -242,15 +242,15 @@ func (r *Recovery) remakeErasures(_ context.Context, p *plan) error {
 }
 
 // erasedIn returns the labels that are to keep no value in a sealed log. They have all moved to the sources.
-func (r *Recovery) erasedIn(log string, final kt.Size, sources []*source) (leavers []leaver) {
+func (r *Recovery) erasedIn(log string, final kt.Size, sources []*source) (erasedLabels []erasedLabel) {
 	for _, s := range sources {
-		for _, l := range s.leavers {
+		for _, l := range s.erasedLabels {
 			if r.Trail.Covers(log, l.label, final.Last(), func() time.Time { return l.arrived }) || r.Trail.Withholds(log, l.label, final) {
-				leavers = append(leavers, l)
+				erasedLabels = append(erasedLabels, l)
 			}
 		}
 	}
-	return leavers
+	return erasedLabels
 }
 
 // carryErasures gives records the next free numbers, since the target may have some already.

@@ -75,7 +75,7 @@ func (r *Recovery) traceCopies(ctx context.Context, p *plan) error {
 
 // firstValuesIn leaves out a fill's copies, since an erasure that a fill lacked has to be repeated.
 func (r *Recovery) firstValuesIn(s *source) (firsts []firstValue, _ error) {
-	for _, l := range s.leavers {
+	for _, l := range s.erasedLabels {
 		if len(r.Trail.Incomplete(l.label)) == 0 {
 			continue
 		}
@@ -120,7 +120,7 @@ func (r *Recovery) originalsOf(ctx context.Context, p *plan, log *layout.Log, fi
 		}
 	}
 	last, originals := map[string]original{}, map[string]original{}
-	for _, l := range s.leavers {
+	for _, l := range s.erasedLabels {
 		last[string(l.label)] = l.last
 	}
 	for _, a := range firsts {

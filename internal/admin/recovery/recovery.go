@@ -31,7 +31,7 @@ type Recovery struct {
 	operator.Operator
 	Target *layout.Log
 	Stolen bool
-	// Revision is that of the operator's folder, if there is one. A later revision that removes the target stops the recovery.
+	// Revision is the config revision of the operator's folder, if there is one. A later revision that removes the target stops the recovery.
 	Revision uint64
 	// Unwitnessed is the operator's waiver: go on although an erasure may be unknown, or a log cannot be closed at its witnesses.
 	Unwitnessed bool
@@ -122,7 +122,7 @@ func (r *Recovery) prepare(ctx context.Context, running bool) (*progress, *plan,
 		return nil, new(plan), err
 	}
 	if p.Notice != nil {
-		planned, err := r.planAgain(ctx, p, running)
+		planned, err := r.planAfterCopy(ctx, p, running)
 		return p, planned, err
 	}
 	p.premises.chosen = slices.Sorted(maps.Keys(r.Heads))

@@ -31,15 +31,15 @@ type findings struct {
 	filling    *chain.Notice     // the heads that a recovery began to fill it from
 	filledFrom kt.Position       // the entry of that record
 
-	erasures []protocol.Item        // its records of sealed logs' erasures
-	withheld protocol.Erasures      // if it is sealed, its own labels that the audit trail covers
-	erasedAt map[string]time.Time   // when it erased each label that is void, which holds for the earlier logs too
-	emptied  map[string]bool        // the labels whose values it has erased since they moved on
-	spared   map[string]sparedValue // by label
-	sound    []survivor             // see soundSpares
-	vanished []string               // labels whose last value no copy has, with no sign of an erasure
-	leavers  []leaver               // its labels that the audit trail names
-	unasked  []string               // the IDs of failed erasures that alone would destroy a value of its
+	erasures     []protocol.Item        // its records of sealed logs' erasures
+	withheld     protocol.Erasures      // if it is sealed, its own labels that the audit trail covers
+	erasedAt     map[string]time.Time   // when it erased each label that is void, which holds for the earlier logs too
+	emptied      map[string]bool        // the labels whose values it has erased since they moved on
+	spared       map[string]sparedValue // by label
+	sound        []survivor             // see soundSpares
+	vanished     []string               // labels whose last value no copy has, with no sign of an erasure
+	erasedLabels []erasedLabel          // its labels that the audit trail names
+	unasked      []string               // the IDs of failed erasures that alone would destroy a value of its
 }
 
 func newFindings() *findings {
@@ -48,7 +48,7 @@ func newFindings() *findings {
 
 func (f *findings) add(more *findings) {
 	f.labels, f.names, f.records = f.labels+more.labels, append(f.names, more.names...), append(f.records, more.records...)
-	f.erasures, f.withheld, f.leavers = append(f.erasures, more.erasures...), append(f.withheld, more.withheld...), append(f.leavers, more.leavers...)
+	f.erasures, f.withheld, f.erasedLabels = append(f.erasures, more.erasures...), append(f.withheld, more.withheld...), append(f.erasedLabels, more.erasedLabels...)
 	for _, id := range more.successors {
 		f.nameSuccessor(id)
 	}
@@ -139,7 +139,7 @@ func (r *Recovery) survey(s *source, v survivor, p epoch.Partition) (*findings, 
 			if r.spare(found, s, v, hash, label, record); !r.Trail.Names(label) {
 				return
 			}
-			r.noteLeaver(found, s, v, hash, label, record)
+			r.noteErasedLabel(found, s, v, hash, label, record)
 			if sealed && last > 0 && (r.erased(s, v, label, record, last-1) || r.Trail.Withholds(s.log.Name, label, s.end.Size)) {
 				found.withheld = append(found.withheld, hash)
 			}

@@ -188,7 +188,8 @@ func (r *Recovery) closeLogs(ctx context.Context, p *plan) error {
 	return nil
 }
 
-// closeForGood is for a notice that has been recorded. A witness that misses it stays closed all the same, since Cancel refuses.
+// closeForGood makes the abandoned logs' closure permanent, once the notice is recorded.
+// A witness that misses the call stays closed, since Cancel refuses.
 // A sealed log that goes on serving is left open.
 func (r *Recovery) closeForGood(ctx context.Context) error {
 	filled, err := r.loadProgress(r.Target)

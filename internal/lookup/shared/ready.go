@@ -19,8 +19,8 @@ const (
 	mostAsked = 8
 )
 
-// standing is what a server can do at one moment.
-type standing struct {
+// readiness says what a server can do at one moment.
+type readiness struct {
 	ready   []string // the logs for which it is
 	lacking bool     // some other log lists it too
 	// following says that one of the ready logs still signs, which shows that the server is not cut off.
@@ -34,7 +34,7 @@ type survey struct {
 }
 
 // Ready reports whether a balancer that sends every log's phones to the same servers should send them here.
-func (s *Server) Ready() bool { return isReady(s.standing(), s.survey.Load()) }
+func (s *Server) Ready() bool { return isReady(s.readiness(), s.survey.Load()) }
 
 // ReadyFor reports whether the phones of one log should be sent here.
 func (s *Server) ReadyFor(log string) bool {
@@ -43,12 +43,12 @@ func (s *Server) ReadyFor(log string) bool {
 }
 
 // ReadyForAny reports whether those of some log should.
-func (s *Server) ReadyForAny() bool { return len(s.standing().ready) > 0 }
+func (s *Server) ReadyForAny() bool { return len(s.readiness().ready) > 0 }
 
 // isReady lets a server that lacks a log stand back only for peers that are better off: most of them must have all that it
 // has, and more. So a log that has halted, died or just been added takes no server out of service for the other logs.
 // The survey is nil until the server has first asked.
-func isReady(own standing, peers *survey) bool {
+func isReady(own readiness, peers *survey) bool {
 	switch {
 	case len(own.ready) == 0:
 		return false
@@ -69,7 +69,7 @@ func isReady(own standing, peers *survey) bool {
 	return 2*better <= len(peers.answers)
 }
 
-func (s *Server) standing() (own standing) {
+func (s *Server) readiness() (own readiness) {
 	for _, n := range s.env.Layout().Instances(s.env.Self.Name) {
 		if instance := s.slot(n.Log).running.Load(); instance != nil && instance.Ready() {
 			own.ready, own.following = append(own.ready, n.Log), own.following || !instance.Sealed()
@@ -83,7 +83,7 @@ func (s *Server) standing() (own standing) {
 // watchPeers asks the peers for as long as this server lacks a log, until ctx ends.
 func (s *Server) watchPeers(ctx context.Context) {
 	for host.Sleep(ctx, s.env.Host, surveyInterval) == nil {
-		if s.standing().lacking {
+		if s.readiness().lacking {
 			s.survey.Store(s.askPeers(ctx))
 		} else {
 			s.survey.Store(new(survey))

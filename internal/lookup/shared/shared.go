@@ -66,7 +66,7 @@ type slot struct {
 // New returns a server and registers its calls.
 func New(env *role.Env, o Options) *Server {
 	s := &Server{env: env, options: o}
-	readyLogs.Handle(env.Mux, func(context.Context, *rpc.None) (*[]string, error) { return new(s.standing().ready), nil })
+	readyLogs.Handle(env.Mux, func(context.Context, *rpc.None) (*[]string, error) { return new(s.readiness().ready), nil })
 	return s
 }
 

@@ -66,14 +66,14 @@ func TestReadiness(t *testing.T) {
 		}
 		return s
 	}
-	onlyNew, onlySealed := standing{[]string{"new"}, true, true}, standing{[]string{"old"}, true, false}
+	onlyNew, onlySealed := readiness{[]string{"new"}, true, true}, readiness{[]string{"old"}, true, false}
 	for name, test := range map[string]struct {
-		own   standing
+		own   readiness
 		peers *survey
 		want  bool
 	}{
-		"it has every log":                        {standing{ready: []string{"old", "new"}}, nil, true},
-		"it has none, and neither has a peer":     {standing{lacking: true}, heard(2, "", ""), false},
+		"it has every log":                        {readiness{ready: []string{"old", "new"}}, nil, true},
+		"it has none, and neither has a peer":     {readiness{lacking: true}, heard(2, "", ""), false},
 		"it has just started":                     {onlyNew, nil, false},
 		"it has just lost a log":                  {onlyNew, heard(0), true},
 		"it alone lacks a log":                    {onlyNew, heard(2, "old new", "old new"), false},
@@ -102,7 +102,7 @@ func TestSomeServerStaysReadyForEachLog(t *testing.T) {
 			}
 			var offered []string
 			for i, own := range has {
-				if isReady(standing{own, len(own) < 2, true}, &survey{servers - 1, slices.Delete(slices.Clone(has), i, i+1)}) {
+				if isReady(readiness{own, len(own) < 2, true}, &survey{servers - 1, slices.Delete(slices.Clone(has), i, i+1)}) {
 					offered = append(offered, own...)
 				}
 			}

@@ -15,26 +15,26 @@ func TestCheckSurvey(t *testing.T) {
 	id := incarnation.ID{Number: 2, Nonce: 1}
 	known, last := incarnation.Table{"e": id}, wal.ID{Term: 1, Index: 1}
 	var (
-		running  = standing{position: position{last: last, stamp: incarnation.Stamp{ID: id, Joined: true, Known: known}}}
-		starting = standing{position: position{last: last, stamp: incarnation.Stamp{ID: id, Known: known}}}
-		empty    = standing{position: position{stamp: starting.stamp}}
-		unaware  = standing{position: position{last: last, stamp: incarnation.Stamp{ID: id, Joined: true}}}
-		legacy   = standing{position: position{last: last}}
+		running  = surveyAnswer{position: position{last: last, stamp: incarnation.Stamp{ID: id, Joined: true, Known: known}}}
+		starting = surveyAnswer{position: position{last: last, stamp: incarnation.Stamp{ID: id, Known: known}}}
+		empty    = surveyAnswer{position: position{stamp: starting.stamp}}
+		unaware  = surveyAnswer{position: position{last: last, stamp: incarnation.Stamp{ID: id, Joined: true}}}
+		legacy   = surveyAnswer{position: position{last: last}}
 	)
 	for i, c := range []struct {
 		size    int
-		answers []standing
+		answers []surveyAnswer
 		want    error
 	}{
 		{1, nil, nil},
-		{3, []standing{running}, errTooFew},
-		{3, []standing{running, empty}, errTooFew},
-		{3, []standing{starting, starting}, nil},
-		{5, []standing{running, running, running}, nil},
-		{5, []standing{running, running, legacy}, errNeedsAll},
-		{5, []standing{running, running, starting}, errNeedsAll},
-		{5, []standing{starting, starting, starting, empty}, nil},
-		{5, []standing{running, running, unaware, starting}, errUnsettled},
+		{3, []surveyAnswer{running}, errTooFew},
+		{3, []surveyAnswer{running, empty}, errTooFew},
+		{3, []surveyAnswer{starting, starting}, nil},
+		{5, []surveyAnswer{running, running, running}, nil},
+		{5, []surveyAnswer{running, running, legacy}, errNeedsAll},
+		{5, []surveyAnswer{running, running, starting}, errNeedsAll},
+		{5, []surveyAnswer{starting, starting, starting, empty}, nil},
+		{5, []surveyAnswer{running, running, unaware, starting}, errUnsettled},
 	} {
 		if got := checkSurvey(c.size, known, c.answers); !errors.Is(got, c.want) {
 			t.Errorf("case %d: got %v, want %v", i, got, c.want)

@@ -87,7 +87,7 @@ type Node[Result any] struct {
 	vacancy   vacancy
 	tenure    tenure
 	reign     *Reign[Result] // nil unless Raft says that this node leads
-	// abstaining is for how many more ticks the node lets its lead lapse, and wins no election. See yieldIfStuck.
+	// abstaining counts the ticks that remain in which the node lets its lead lapse, and wins no election. See yieldIfStuck.
 	abstaining int
 }
 

@@ -43,8 +43,8 @@ var (
 	errUnsettled = errors.New("the sequencers have yet to agree on which of their processes count")
 )
 
-// standing is a peer's answer to a survey.
-type standing struct {
+// surveyAnswer is a peer's answer to a survey.
+type surveyAnswer struct {
 	*peer
 	position
 }
@@ -97,44 +97,44 @@ func (n *Node[Result]) consultPeers(ctx context.Context, leap bool, limit time.D
 	attempt, finish := context.WithCancel(ctx)
 	defer finish()
 	n.env.Host.Go(func() { n.roster.StayHeard(attempt) })
-	standings, err := n.surveyPeers(ctx, n.peers, 0, limit)
-	v.binding = leap || len(standings) == len(n.peers)
-	if err == nil && leap && len(standings) < len(n.peers) {
+	answers, err := n.surveyPeers(ctx, n.peers, 0, limit)
+	v.binding = leap || len(answers) == len(n.peers)
+	if err == nil && leap && len(answers) < len(n.peers) {
 		var reachable []*peer
-		for _, s := range standings {
+		for _, s := range answers {
 			reachable = append(reachable, s.peer)
 		}
-		standings, err = n.surveyPeers(ctx, reachable, n.highestTerm(standings)+termLeap, limit)
+		answers, err = n.surveyPeers(ctx, reachable, n.highestTerm(answers)+termLeap, limit)
 	}
 	if err != nil {
 		return v, err
 	}
-	v.log, v.term = n.found, n.highestTerm(standings)
-	if len(standings) > 0 {
-		best := slices.MaxFunc(standings, func(a, b standing) int { return a.last.Compare(b.last) })
+	v.log, v.term = n.found, n.highestTerm(answers)
+	if len(answers) > 0 {
+		best := slices.MaxFunc(answers, func(a, b surveyAnswer) int { return a.last.Compare(b.last) })
 		v.log, err = n.fetchLog(ctx, best)
 	}
 	return v, err
 }
 
-func (n *Node[Result]) highestTerm(standings []standing) uint64 {
+func (n *Node[Result]) highestTerm(answers []surveyAnswer) uint64 {
 	term := n.saved.Load()
-	for _, s := range standings {
+	for _, s := range answers {
 		term = max(term, s.term)
 	}
 	return term
 }
 
 // surveyPeers returns the answers of the peers, if they are enough. A superseded process counts as silent.
-func (n *Node[Result]) surveyPeers(ctx context.Context, peers []*peer, floor uint64, limit time.Duration) ([]standing, error) {
-	standings, q := make([]standing, len(peers)), &question{floor, n.roster.Stamp()}
+func (n *Node[Result]) surveyPeers(ctx context.Context, peers []*peer, floor uint64, limit time.Duration) ([]surveyAnswer, error) {
+	answers, q := make([]surveyAnswer, len(peers)), &question{floor, n.roster.Stamp()}
 	silence := host.Each(n.env.Host, len(peers), len(peers), func(i int) error {
 		answer, err := survey.Call(ctx, n.env.Net, peers[i].name, q, limit)
 		if err == nil && answer.stamp.ID.Legacy() {
 			return errOutdated(peers[i].name)
 		} else if err == nil {
 			n.surveyed.Store(true)
-			standings[i] = standing{peers[i], *answer}
+			answers[i] = surveyAnswer{peers[i], *answer}
 			n.roster.Learn(answer.stamp.Known)
 		}
 		return err
@@ -143,7 +143,7 @@ func (n *Node[Result]) surveyPeers(ctx context.Context, peers []*peer, floor uin
 	if known.Supersedes(n.env.Self.Name, q.stamp.ID) {
 		return nil, errUnsettled
 	}
-	standings = slices.DeleteFunc(standings, func(s standing) bool {
+	answers = slices.DeleteFunc(answers, func(s surveyAnswer) bool {
 		if s.peer == nil {
 			return true
 		}
@@ -151,18 +151,18 @@ func (n *Node[Result]) surveyPeers(ctx context.Context, peers []*peer, floor uin
 		silence = cmp.Or(silence, refusal)
 		return refusal != nil
 	})
-	if err := checkSurvey(n.size, known, standings); err != nil {
+	if err := checkSurvey(n.size, known, answers); err != nil {
 		return nil, errors.Join(err, silence)
 	}
-	return standings, n.roster.Sync(ctx)
+	return answers, n.roster.Sync(ctx)
 }
 
 // checkSurvey decides whether a member of a group may start from some answers, given the incarnations that it knows.
 // It needs three logs in a group of five, and two in a group of three.
-func checkSurvey(size int, known incarnation.Table, standings []standing) error {
+func checkSurvey(size int, known incarnation.Table, answers []surveyAnswer) error {
 	var stamps []incarnation.Stamp
 	logs, settled := 0, true
-	for _, s := range standings {
+	for _, s := range answers {
 		if stamps = append(stamps, s.stamp); s.hasLog() {
 			logs++
 		}
@@ -182,7 +182,7 @@ func checkSurvey(size int, known incarnation.Table, standings []standing) error 
 }
 
 // fetchLog returns the node's own log if it is as good as the peer's was, and otherwise the peer's.
-func (n *Node[Result]) fetchLog(ctx context.Context, from standing) (*wal.Log, error) {
+func (n *Node[Result]) fetchLog(ctx context.Context, from surveyAnswer) (*wal.Log, error) {
 	log := &wal.Log{}
 	if n.found != nil {
 		log = &wal.Log{Snapshot: n.found.Snapshot, Entries: slices.Clone(n.found.Entries)}

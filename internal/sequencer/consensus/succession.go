@@ -7,7 +7,7 @@ import (
 	"keyferry.example/keyferry/internal/sequencer/wal"
 )
 
-// silence is for how many ticks a follower has not heard from the leader of a term.
+// silence counts the ticks since a follower last heard from the leader of a term.
 // It is zero on a node that has followed nobody since it started, or since it led.
 type silence struct {
 	leader, term uint64

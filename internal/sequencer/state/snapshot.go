@@ -12,7 +12,7 @@ import (
 // The versions of a snapshot. The first format has no number.
 const (
 	reservingVersion = 2 // adds the panel
-	clearingVersion  = 3 // adds the lessees
+	clearingVersion  = 3 // adds the leaseholders
 	foretoldVersion  = 4 // adds the root that a reseeded log is bound to
 )
 
@@ -34,7 +34,7 @@ func (s *Snapshot) Code(c *wire.Codec) {
 	// A snapshot is written in the earliest version that can hold it, since a sequencer of release 0.6.1 may have to read it.
 	if s.Panel.Reserving || s.Clearing.Started || c.Reading() && c.Unread() > 0 {
 		version := uint8(reservingVersion)
-		if s.Foretold != (kt.Hash{}) { // a reseeded log starts with its lessees
+		if s.Foretold != (kt.Hash{}) { // a reseeded log starts with its leaseholders
 			version = foretoldVersion
 		} else if s.Clearing.Started {
 			version = clearingVersion

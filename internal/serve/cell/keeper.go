@@ -130,7 +130,7 @@ func (c *Cell) encodeChanges(keeper Keeper, shape top.Shape, name changesName, m
 	return out, nil
 }
 
-// keptChanges is for how many of the latest entries a keeper remembers its answers.
+// keptChanges is the number of latest entries for which a keeper remembers its answers.
 const keptChanges = 4
 
 // changesCache lets a keeper encode each partition's changes once for all its callers.

@@ -60,7 +60,7 @@ func AskHolder[Q, A any](ctx context.Context, c *Cell, m rpc.Method[Q, A], serve
 	return a, err
 }
 
-// RecordPatience is for a call that only reads labels' records.
+// RecordPatience holds the time limits of a call that only reads labels' records.
 var RecordPatience = rpc.Patience{80 * time.Millisecond, 400 * time.Millisecond, time.Second}
 
 // share gives each piece to its holder in the first cell. The pieces of a holder that was tried, or is to be

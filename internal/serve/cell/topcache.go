@@ -27,7 +27,7 @@ type topCache struct {
 }
 
 const (
-	// levelCount is that of the largest log.
+	// levelCount is the number of levels in the tree of the largest possible log.
 	levelCount = 32
 	// mostTops hold a move of an hour and a half. fewestTops gives each level room for two.
 	fewestTops, mostTops = 8 * levelCount, 8192

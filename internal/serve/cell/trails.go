@@ -43,7 +43,7 @@ type followed struct {
 }
 
 // CompareTrails, if set, has each read of the top and the trails gathered too, and is shown both results.
-// It is for tests, which must set it before any server starts.
+// Only tests set it, and they must do so before any server starts.
 var CompareTrails func(server string, queries []kt.PathQuery, cached, gathered []kt.Path)
 
 // KeepTrails gives the cell a cache of trails, which follows the top and has whatever that leaves of their budget. It must come

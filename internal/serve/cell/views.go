@@ -19,7 +19,7 @@ const (
 	keptViews = 3
 	// TopPatience is how long a search waits for the top to reach an entry, before it gathers. Few need an entry so new.
 	TopPatience = 20 * time.Millisecond
-	// levelsPatience is the same for an edge that wants the upper levels, since shallow ones would lengthen all its answers.
+	// levelsPatience is how long an edge's request for the upper levels waits, since shallow ones would lengthen all that edge's answers.
 	levelsPatience = 400 * time.Millisecond
 )
 

@@ -41,7 +41,7 @@ type Options struct {
 	Confirmed func(*epoch.Head)
 	// TopSize returns the size that the top of the whole tree has reached, or zero if there is none. It may be nil.
 	TopSize func() kt.Size
-	// ReadErasures is for lease.Keeper.KeepSealed, and CheckErasures for lease.Server.
+	// ReadErasures is passed to lease.Keeper.KeepSealed, and CheckErasures to lease.Server.
 	ReadErasures, CheckErasures func(context.Context) error
 	// ForwardBytes is the memory for the epochs that a lookup server keeps for others, beyond the last two.
 	ForwardBytes int64

@@ -51,7 +51,7 @@ func (l *life) watchOutage(ctx context.Context) error {
 }
 
 func (f *Follower) givesLease(ctx context.Context, peer string) (bool, error) {
-	_, err := protocol.Renew.Call(ctx, f.env.Net, peer, &protocol.Renewal{Lessees: []protocol.Lessee{f.Leases.Lessee()}}, relayLimit)
+	_, err := protocol.Renew.Call(ctx, f.env.Net, peer, &protocol.Renewal{Leaseholders: []protocol.Leaseholder{f.Leases.Leaseholder()}}, relayLimit)
 	return err == nil, err
 }
 

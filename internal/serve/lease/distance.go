@@ -15,7 +15,7 @@ import (
 const (
 	// farthestTrip is what a lease takes at the longest distances that are supported: 350 ms to the leader, and 250 ms between sequencers.
 	farthestTrip = 600 * time.Millisecond
-	// searchLimit is for a leader whose distance is unknown. Three of them fit in a sequencer's memory of its callers.
+	// searchLimit bounds a call to a leader whose distance is unknown. Three such calls fit in a sequencer's memory of its callers.
 	searchLimit = 800 * time.Millisecond
 	// searchAfter is how long a server goes without leases before it allows for a new leader that is further away than the last.
 	searchAfter = time.Second

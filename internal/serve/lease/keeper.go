@@ -78,7 +78,7 @@ type state struct {
 	voters protocol.VoterSet
 	// speaksUnder is the last serial number of voters that the leader has sent this process as its node's latest incarnation.
 	speaksUnder uint64
-	// These are for protocol.Lessee.
+	// enrolled, resigned and relayed decide what the next renewal tells the leader. See protocol.Leaseholder.
 	enrolled bool
 	resigned bool
 	relayed  []*protocol.Renewal
@@ -215,7 +215,7 @@ func (k *Keeper) renew() (protocol.Promise, error) {
 	k.learnTokenKeys(promise) // before the lease lets anything be served
 	promise.TokenKeys = k.env.TokenKeys.Get()
 	k.update(func(s *state) {
-		if s.grant(promise, asked, held.Timestamp); renewal.Lessees[0].Incarnation != (incarnation.ID{}) {
+		if s.grant(promise, asked, held.Timestamp); renewal.Leaseholders[0].Incarnation != (incarnation.ID{}) {
 			s.speaksUnder = max(s.speaksUnder, promise.Voters.Serial)
 		}
 		s.dues.add(promise, asked.uptime, period)

@@ -35,7 +35,7 @@ type Round uint64
 type Confirmation struct {
 	Round Round
 	Err   error
-	// Size is that of a head which has every erasure that the log itself had completed when the round began.
+	// Size is the size of a head that has every erasure which the log itself had completed when the round began.
 	Size kt.Size
 	// Sealed says that the server also withholds every value whose erasure a later log had recorded by then.
 	Sealed bool

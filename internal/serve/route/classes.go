@@ -18,7 +18,7 @@ const VoterReads = "keyferry_voter_read_calls_total"
 
 // classes bounds the calls that a server makes for phones. Each bound is for one peer.
 type classes struct {
-	// peers is for reads that go to a server of this one's own role.
+	// peers bounds the reads that go to a server of this one's own role.
 	peers readClasses
 	// voters is the budget for all the reads that a lookup server takes to a replica, whatever the cause.
 	// Its calls do not grow with the server, since a replica must have time left to vote.

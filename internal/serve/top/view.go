@@ -112,7 +112,7 @@ func (v *View) StartPaths(queries []kt.PathQuery, paths []kt.Path, below []kt.Ha
 	return true
 }
 
-// roomBelow is for the siblings that the caller will append.
+// roomBelow is the spare capacity for the siblings that the caller will append.
 const roomBelow = 12
 
 // end sets a path whose search ends in the top.

@@ -25,7 +25,7 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// firstBaseFormat is that of release 0.1.0, whose label records have another layout.
+// firstBaseFormat marks a base file of release 0.1.0, whose label records have another layout.
 const firstBaseFormat checked.Format = "KFPARTN\x01"
 
 // The last format of each kind differs from the one before only in that its labels may have publications.

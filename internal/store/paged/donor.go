@@ -22,7 +22,7 @@ var (
 	lookups    = []layout.Role{layout.Lookup}
 	headCall   = rpc.Method[rpc.None, epoch.Head]{Name: "present-head", Callers: lookups}
 	shardsCall = rpc.Method[shardsRequest, shardCopies]{Name: "present-shards", Callers: lookups}
-	// pieceCall is for a shard that is too large for one answer. Its request numbers a piece.
+	// pieceCall fetches part of a shard that is too large for one answer. Its request numbers the piece.
 	pieceCall = rpc.Method[shardsRequest, shardCopies]{Name: "present-piece", Callers: lookups}
 )
 

@@ -297,10 +297,10 @@ func (w *workspace) rehashNodes(s *shard, nodes []int, entry stamp, h horizon) {
 
 // planParent has a plan give a node its value from its children's. It leaves the node's entry as it is.
 func planParent(plan *stamped.Plan, parent, left, right *stamped.Change) {
-	switch parent.Many = left.Many || right.Many || population(left)+population(right) > 1; {
+	switch parent.Many = left.Many || right.Many || cappedLeafCount(left)+cappedLeafCount(right) > 1; {
 	case parent.Many:
 		plan.Parent(1, &parent.Hash, &left.Hash, &right.Hash)
-	case population(left) == 1: // a lone leaf rises to take its parent's place
+	case cappedLeafCount(left) == 1: // a lone leaf rises to take its parent's place
 		parent.Hash = left.Hash
 	default:
 		parent.Hash = right.Hash

@@ -28,7 +28,7 @@ type shape struct {
 
 var usualShape = shape{pageLeaves: 64, overfill: 33, leanLevels: 12, shardLevels: 14, smallShard: 2048, frontBytes: 16 << 20, tableLevels: 3, tableStep: 1 << 16}
 
-// smallShape is that of Config.SmallShards.
+// smallShape is the shape that Config.SmallShards chooses.
 var smallShape = shape{pageLeaves: 4, overfill: 33, leanLevels: 12, shardLevels: 3, smallShard: 8, frontBytes: 6 << 10, tableLevels: 2, tableStep: 8}
 
 // levelsFor returns how far below a node with so many leaves its pages should be.

@@ -219,7 +219,7 @@ func (t *hashedTile) set(slots []stamped.Change, plan *stamped.Plan) {
 
 func (r *Reader) earlierRoot(b *branch, entry stamp) (_ epoch.Root, until stamp) {
 	value, until := b.earlierValue(entry)
-	root := epoch.Root{Population: population(&value), Hash: value.Hash}
+	root := epoch.Root{Population: cappedLeafCount(&value), Hash: value.Hash}
 	if root.Population == 1 {
 		var path kt.Path
 		r.walk(b, &walker{path: &path, ended: true}, entry)
@@ -235,7 +235,7 @@ func (b *branch) earlierValue(entry stamp) (_ stamped.Change, until stamp) {
 	case s == nil:
 		left, leftUntil := b.children[0].earlierValue(entry)
 		right, rightUntil := b.children[1].earlierValue(entry)
-		joined := epoch.Join(epoch.Root{Population: population(&left), Hash: left.Hash}, epoch.Root{Population: population(&right), Hash: right.Hash})
+		joined := epoch.Join(epoch.Root{Population: cappedLeafCount(&left), Hash: left.Hash}, epoch.Root{Population: cappedLeafCount(&right), Hash: right.Hash})
 		return stamped.Change{Hash: joined.Hash, Many: joined.Population > 1}, min(leftUntil, rightUntil)
 	case s.table.has(entry):
 		return *s.table.root.upTo(entry).latest(), entry + 1
@@ -261,8 +261,8 @@ type walker struct {
 
 // step returns the side to take from a node at a depth, given its children.
 func (w *walker) step(children []stamped.Change, depth int) (side int) {
-	if w.ended = w.ended || population(&children[0])+population(&children[1]) < 2; w.ended {
-		return int(min(population(&children[1]), 1))
+	if w.ended = w.ended || cappedLeafCount(&children[0])+cappedLeafCount(&children[1]) < 2; w.ended {
+		return int(min(cappedLeafCount(&children[1]), 1))
 	}
 	side = w.key.Bit(depth)
 	w.path.Siblings = append(w.path.Siblings, children[1-side].Hash)

@@ -47,7 +47,7 @@ func (r *Reader) Subtrees(p epoch.Partition, entry kt.Position, nodes []epoch.Ro
 	values := make([]stamped.Change, len(nodes))
 	setNodes := func(root *branch) {
 		for i := range values {
-			if nodes[i] = (epoch.Root{Population: population(&values[i]), Hash: values[i].Hash}); nodes[i].Population == 1 {
+			if nodes[i] = (epoch.Root{Population: cappedLeafCount(&values[i]), Hash: values[i].Hash}); nodes[i].Population == 1 {
 				nodes[i].Lone = root.appendLeaves(nil, first+i, at)[0].Leaf
 			}
 		}

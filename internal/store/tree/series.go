@@ -95,8 +95,8 @@ func (s series) latest() *stamped.Change {
 	return &s[len(s)-1]
 }
 
-// population is that of an epoch.Root.
-func population(value *stamped.Change) uint8 {
+// cappedLeafCount returns the number of leaves under a node as epoch.Root counts them: 0, 1, or 2 for more.
+func cappedLeafCount(value *stamped.Change) uint8 {
 	if value.Many {
 		return 2
 	}

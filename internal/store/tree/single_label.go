@@ -96,7 +96,7 @@ type Update struct {
 	Front []byte
 	// Erased, unless it is zero, says that the write erased the versions below it.
 	Erased kt.Version
-	// Records are those of the versions, from First on, that the write has put before the last.
+	// Records holds the records of the versions, from First on, that the write has put before the last.
 	First   kt.Version
 	Records [][]byte
 

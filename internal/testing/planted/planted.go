@@ -54,8 +54,8 @@ var Clearing = []Bug{
 	{"ignored-horizon", []Edit{
 		{"internal/serve/lease/decide.go", "rank >= s.lease.horizon && ", ""},
 	}},
-	{"unenrolled-lessee", []Edit{
-		{"internal/sequencer/clearing.go", "case !lessee.Resigned:", "case false:"},
+	{"unenrolled-leaseholder", []Edit{
+		{"internal/sequencer/clearing.go", "case !leaseholder.Resigned:", "case false:"},
 	}},
 	{"unrecorded-voters", []Edit{
 		{"internal/sequencer/voters.go", "g.Started && change.Changes(g)", "false && change.Changes(g)"},

@@ -27,7 +27,7 @@ var symptoms = map[string]*regexp.Regexp{
 
 	"missing-acknowledgement": oldValue,
 	"ignored-horizon":         oldValue,
-	"unenrolled-lessee":       oldValue,
+	"unenrolled-leaseholder":  oldValue,
 	"unrecorded-voters":       oldValue,
 
 	"unchanged-value-keeps-no-revision": lateRow,

@@ -79,7 +79,7 @@ func returnToFirstBundles(t *testing.T, pause time.Duration) {
 	c.expectNoHead("keyferry vouch old 0")
 }
 
-// The objection is heard only while too few cells answer, so no attempt at clearance gets as far as the word.
+// The objection is heard only while too few cells answer, so no rollback check gets as far as the operator's confirmation.
 func TestAnObjectionCancelsTheOperatorsWordBeforeTheCellsAnswer(t *testing.T) {
 	c, label, witnesses := startWitnessed(t, 1, 3)
 	c.must(second(protocol.SetClosure.Call(ctx, c.Operator.Net, witnesses[2].Name, new(protocol.Closed), time.Second)))

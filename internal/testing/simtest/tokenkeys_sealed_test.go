@@ -11,7 +11,7 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// A sealed log's sequencers need no clearance, so they grant leases even when all of them have gone back to old files.
+// A sealed log's sequencers need no rollback check, so they grant leases even when all of them have gone back to old files.
 func TestASealedLogsOwnLeaseDoesNotSpeakForTheTokenKeys(t *testing.T) {
 	k := startKeyed(t, sim.New(t, 4), keyedShape)
 	search := api.Request{Op: api.OpSearch, Body: kt.SearchRequest{Label: []byte(k.confide(1)[0])}.Encode()}

@@ -24,10 +24,10 @@ var (
 )
 
 // Renewal is a request for a lease, from one server and from those for which it relays.
-type Renewal struct{ Lessees []Lessee }
+type Renewal struct{ Leaseholders []Leaseholder }
 
-// Lessee is what one server tells the leader when it asks for a lease.
-type Lessee struct {
+// Leaseholder is what one server tells the leader when it asks for a lease.
+type Leaseholder struct {
 	// Name is empty for a caller of release 0.6.1, which acknowledges nothing, and may pass the lease on to any server.
 	Name string
 	// Process is a random number until the process has had its first lease, and then zero.
@@ -59,7 +59,7 @@ func (r *Renewal) Code(c *wire.Codec) {
 	if c.Reading() && c.Unread() == 0 {
 		return
 	}
-	wire.Slice(c, &r.Lessees, func(l *Lessee, c *wire.Codec) {
+	wire.Slice(c, &r.Leaseholders, func(l *Leaseholder, c *wire.Codec) {
 		wire.String(c, &l.Name)
 		wire.Uint(c, &l.Process)
 		wire.Uint(c, &l.Horizon)
@@ -69,12 +69,12 @@ func (r *Renewal) Code(c *wire.Codec) {
 	})
 }
 
-// From returns the lessees of a request that a caller has sent.
-func (r *Renewal) From(caller layout.Identity) []Lessee {
-	if len(r.Lessees) == 0 && !caller.Role.IsPerson() {
-		return []Lessee{{}}
+// From returns the leaseholders of a request that a caller has sent.
+func (r *Renewal) From(caller layout.Identity) []Leaseholder {
+	if len(r.Leaseholders) == 0 && !caller.Role.IsPerson() {
+		return []Leaseholder{{}}
 	}
-	return r.Lessees
+	return r.Leaseholders
 }
 
 // VoterSet identifies the replicas whose votes the leader counts.
@@ -101,7 +101,7 @@ func VotersDigest(log *layout.Log) uint64 {
 
 // Clearing is how far a sequencer knows that the fence may go.
 type Clearing struct {
-	// Horizon is the rank below which new leases cover nothing, and Cleared the one up to which every lessee has acknowledged that.
+	// Horizon is the rank below which new leases cover nothing, and Cleared the one up to which every leaseholder has acknowledged that.
 	Horizon epoch.Rank `json:"horizon"`
 	Cleared epoch.Rank `json:"cleared"`
 	// Outlasted is the horizon of one whole lease ago, by this sequencer's uptime.

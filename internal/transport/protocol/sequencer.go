@@ -159,19 +159,19 @@ func (p *PullRequest) Select(feed *epoch.Feed) {
 
 // Promise is a lease, and a read index.
 type Promise struct {
-	// Size is that of the latest head that could have been signed.
+	// Size is the size of the latest head that could have been signed.
 	Size kt.Size
 	// Fenced is that head's fence, so no label of that rank or above has a tombstone in it.
 	Fenced epoch.Rank
 	// No label of rank Horizon or above gets a tombstone, and the log is not sealed while there is such
-	// a rank, until the lessee has acknowledged a higher one, and for Duration from when the call was made.
+	// a rank, until the leaseholder has acknowledged a higher one, and for Duration from when the call was made.
 	Horizon  epoch.Rank
 	Duration time.Duration
 	// TokenKeys are the latest that the leader knows of. One of 0.5.0 sends none.
 	TokenKeys tokenkey.Set
 	// Chain identifies the epoch of the head of that Size. It is zero from a leader or a relay of 0.5.0.
 	Chain kt.Hash
-	// Voters are those whose word the lessee may take for a rank below the horizon. It is zero until clearing has started.
+	// Voters are those whose word the leaseholder may take for a rank below the horizon. It is zero until clearing has started.
 	Voters VoterSet
 }
 

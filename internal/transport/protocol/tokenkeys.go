@@ -36,7 +36,7 @@ const (
 	Unclassed WriteClass = iota
 	// UserUpdates are what users wait for, however many a call has.
 	UserUpdates
-	// BulkWrites are those of a move, an import or a recovery, however few a call has.
+	// BulkWrites are the writes of a move, an import or a recovery, however few a call has.
 	BulkWrites
 )
 

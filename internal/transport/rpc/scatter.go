@@ -22,7 +22,7 @@ type Share struct {
 	Class *Class
 	// Preferred says that the node has a dearer tier behind it. If it is promptly unavailable, that costs no attempt.
 	Preferred bool
-	// Spills is that of the first tier, and Spare says that the next is quick. A hedge is then hedged in turn, up to mostHedges.
+	// Spills repeats the first tier's Spills, and Spare says that the next tier is quick. A hedge is then hedged in turn, up to mostHedges.
 	// Without Spare that needs its node to be silent, since nodes that are all overloaded would only pass the calls to each other.
 	Spills, Spare bool
 }

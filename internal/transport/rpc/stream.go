@@ -16,7 +16,7 @@ const (
 	// protocolName carries the version of the calls between nodes, and is agreed in the TLS handshake.
 	// Each release must speak that of the one before, within the rules in internal/transport/protocol/README.md.
 	protocolName = "keyferry-rpc/4"
-	// unsharedProtocol is that of release 0.6.1. Its calls are the same, but each method needs a connection of its own.
+	// unsharedProtocol is the protocol name of release 0.6.1. Its calls are the same, but each method needs a connection of its own.
 	// Its framing is also that of api.PipelineProtocol, which programs outside the cluster speak.
 	unsharedProtocol = "keyferry-rpc/3"
 	// A server that owes an answer sends something in every heartbeat. A client that is owed one and

@@ -78,7 +78,7 @@ func Explain(err error) Failure {
 	return f
 }
 
-// defaultWait is for a refusal that names none, since an app that is told to wait for no time would spin.
+// defaultWait is the wait after a refusal that names none, since an app that is told to wait for no time would spin.
 const defaultWait = time.Second
 
 // uncheckedIn returns each label that an error says monitoring could not check, once.

@@ -19,7 +19,7 @@ import (
 // A pause or a wrong clock can let two backups in. The earlier then fails to commit, so no safety rests on this time.
 const lockLife = time.Minute
 
-// probeName is that of no object.
+// probeName is a name that no object of a backup has.
 const probeName = "backup.probe"
 
 func lapsingAt(t time.Time) []byte { return t.UTC().AppendFormat(nil, time.RFC3339Nano) }

@@ -29,7 +29,7 @@ type element [maxLimbs][Width]int64
 
 const maxLimbs = 6
 
-// limbs are those of one lane, least significant first.
+// limbs holds the limbs of one lane, least significant first.
 type limbs [maxLimbs]int64
 
 // mask has a bit for each lane.

@@ -119,7 +119,7 @@ func (f *field) enter(out *element, all *[Width]number) (canonical mask) {
 	return canonical
 }
 
-// spares are for a temporary that would otherwise escape, since the arithmetic is an interface.
+// spares pools temporary elements, which would otherwise escape to the heap, since the arithmetic is an interface.
 var spares = sync.Pool{New: func() any { return new(element) }}
 
 // numbers returns the numbers from 0 to p - 1 that an element stands for.

@@ -26,7 +26,7 @@ type Prover interface {
 	Nonce(input int, h *Encoding) []byte
 }
 
-// Points are those of one proof, by the names of RFC 9381, section 5.1.
+// Points holds the points of one proof, by the names of RFC 9381, section 5.1.
 type Points struct {
 	H, Gamma, U, V Encoding
 	Cleared        Encoding // Gamma times the cofactor

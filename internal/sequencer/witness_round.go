@@ -14,8 +14,8 @@ import (
 // first catches up from the replicas.
 const rememberedEntries = 2 * protocol.MaxPadding
 
-// canvass is a leader's calls to the witnesses: the head that it wants reserved, and what each witness last said.
-type canvass struct {
+// witnessRound holds a leader's calls to the witnesses: the head that it wants reserved, and what each witness last said.
+type witnessRound struct {
 	answered host.Signal
 
 	mu      sync.Mutex
@@ -41,7 +41,7 @@ type witnessCall struct {
 }
 
 // aim makes the pending epoch, with the given entry, the one that the witnesses are asked for.
-func (c *canvass) aim(now *state.Snapshot, entry kt.LogEntry) {
+func (c *witnessRound) aim(now *state.Snapshot, entry kt.LogEntry) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if n := len(c.recent); n > 0 && c.recent[n-1].before.Size+1 != now.Frontier.Size {
@@ -56,7 +56,7 @@ func (c *canvass) aim(now *state.Snapshot, entry kt.LogEntry) {
 }
 
 // reservation starts as near to a size as the remembered entries allow. The caller holds mu.
-func (c *canvass) reservation(from kt.Size) *protocol.Reservation {
+func (c *witnessRound) reservation(from kt.Size) *protocol.Reservation {
 	first := c.recent[0].before.Size
 	rest := c.recent[min(max(from, first)-first, kt.Size(len(c.recent)-1)):]
 	r := &protocol.Reservation{From: rest[0].before, Padding: c.padding, Signed: c.signed}
@@ -67,7 +67,7 @@ func (c *canvass) reservation(from kt.Size) *protocol.Reservation {
 }
 
 // begin returns what to send to a witness, or nil if no call is due. The caller must then call end.
-func (c *canvass) begin(name string, uptime time.Duration) *protocol.Reservation {
+func (c *witnessRound) begin(name string, uptime time.Duration) *protocol.Reservation {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	call := c.calls[name]
@@ -83,7 +83,7 @@ func (c *canvass) begin(name string, uptime time.Duration) *protocol.Reservation
 }
 
 // end records the outcome of a call. A witness that did not take the reservation is asked again after a pause.
-func (c *canvass) end(a answer, uptime time.Duration) {
+func (c *witnessRound) end(a answer, uptime time.Duration) {
 	defer c.answered.Fire()
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -94,7 +94,7 @@ func (c *canvass) end(a answer, uptime time.Duration) {
 }
 
 // poll returns the last answers of the named witnesses.
-func (c *canvass) poll(names []string) poll {
+func (c *witnessRound) poll(names []string) poll {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	p := poll{wanted: c.wanted, complete: true}

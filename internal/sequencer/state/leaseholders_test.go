@@ -11,19 +11,19 @@ import (
 
 func TestALateResignationReleasesNoLaterProcess(t *testing.T) {
 	s := Restore(Genesis(kt.Hash{1}, 0, nil, kt.LogFrontier{}))
-	s.Apply(&StartClearing{Servers: []Lessee{{Name: "b"}, {Name: "a"}}})
+	s.Apply(&StartClearing{Servers: []Leaseholder{{Name: "b"}, {Name: "a"}}})
 	s.Frontier.Size = 10
-	s.Apply(&Enrol{Servers: []Lessee{{Name: "a", Process: 2}}})
+	s.Apply(&Enrol{Servers: []Leaseholder{{Name: "a", Process: 2}}})
 	s.Apply(&Release{Name: "a", Before: 10})
 	s.Apply(&Release{Name: "b", Before: 10})
-	if want := []Lessee{{"a", 2, 10}}; !reflect.DeepEqual(s.Clearing.Lessees, want) {
-		t.Errorf("the lessees are %v", s.Clearing.Lessees)
+	if want := []Leaseholder{{"a", 2, 10}}; !reflect.DeepEqual(s.Clearing.Leaseholders, want) {
+		t.Errorf("the leaseholders are %v", s.Clearing.Leaseholders)
 	}
 }
 
 func TestClearingOutlastsASnapshot(t *testing.T) {
 	s := Restore(Genesis(kt.Hash{1}, 0, nil, kt.LogFrontier{}))
-	s.Apply(&StartClearing{Servers: []Lessee{{Name: "a", Process: 7}}, Voters: 9})
+	s.Apply(&StartClearing{Servers: []Leaseholder{{Name: "a", Process: 7}}, Voters: 9})
 	s.Clearing.Horizon, s.Clearing.Cleared = 200, 100
 	var read Snapshot
 	if err := wire.Parse(wire.Append(nil, &s.Snapshot), &read); err != nil || !reflect.DeepEqual(read.Clearing, s.Clearing) {

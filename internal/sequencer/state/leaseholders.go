@@ -16,20 +16,20 @@ import (
 // Clearing records which servers may answer lookups alone, and how far they have all let the fence go.
 type Clearing struct {
 	// Started is false in a log that a sequencer of release 0.6.1 could still lead. The other fields are then zero.
-	Started bool
-	Lessees []Lessee // sorted by name
-	Voters  protocol.VoterSet
+	Started      bool
+	Leaseholders []Leaseholder // sorted by name
+	Voters       protocol.VoterSet
 	// Processes has the process of each of those voters, in the layout's order. It is empty until the first ChangeVoters.
 	Processes []Voter
 	// Horizon only rises, and no lease covers a rank below it.
 	Horizon epoch.Rank
-	// Cleared is at most Horizon. No lessee answers for a lower rank without the word of the leader, or of most of Voters.
+	// Cleared is at most Horizon. No leaseholder answers for a lower rank without the word of the leader, or of most of Voters.
 	// The fence does not advance past it, and no label at or above it gets a tombstone.
 	Cleared epoch.Rank
 }
 
-// Lessee is a server that may hold a lease.
-type Lessee struct {
+// Leaseholder is a server that may hold a lease.
+type Leaseholder struct {
 	Name    string
 	Process uint64  // the last to enrol, or zero if that is not known
 	Since   kt.Size // of the log, when that process enrolled
@@ -43,7 +43,7 @@ type Voter struct {
 
 // Code implements wire.Message.
 func (g *Clearing) Code(c *wire.Codec) {
-	codeLessees(c, &g.Lessees)
+	codeLeaseholders(c, &g.Leaseholders)
 	g.Voters.Code(c)
 	wire.Slice(c, &g.Processes, func(v *Voter, c *wire.Codec) {
 		v.Incarnation.Code(c)
@@ -54,8 +54,8 @@ func (g *Clearing) Code(c *wire.Codec) {
 	c.Require(g.Cleared <= g.Horizon)
 }
 
-func codeLessees(c *wire.Codec, lessees *[]Lessee) {
-	wire.Slice(c, lessees, func(l *Lessee, c *wire.Codec) {
+func codeLeaseholders(c *wire.Codec, leaseholders *[]Leaseholder) {
+	wire.Slice(c, leaseholders, func(l *Leaseholder, c *wire.Codec) {
 		wire.String(c, &l.Name)
 		wire.Uint(c, &l.Process)
 		wire.Uint(c, &l.Since)
@@ -63,48 +63,48 @@ func codeLessees(c *wire.Codec, lessees *[]Lessee) {
 }
 
 func (g *Clearing) find(name string) (int, bool) {
-	return slices.BinarySearchFunc(g.Lessees, name, func(l Lessee, name string) int { return cmp.Compare(l.Name, name) })
+	return slices.BinarySearchFunc(g.Leaseholders, name, func(l Leaseholder, name string) int { return cmp.Compare(l.Name, name) })
 }
 
 // Has reports whether a server is enrolled. If its Process is not zero, that very process must be.
-func (g *Clearing) Has(server Lessee) bool {
+func (g *Clearing) Has(server Leaseholder) bool {
 	i, found := g.find(server.Name)
-	return found && (server.Process == 0 || server.Process == g.Lessees[i].Process)
+	return found && (server.Process == 0 || server.Process == g.Leaseholders[i].Process)
 }
 
-// allows reports whether the lessees let a label of some rank leave the log.
+// allows reports whether the leaseholders let a label of some rank leave the log.
 func (g *Clearing) allows(rank epoch.Rank) bool { return !g.Started || rank < g.Cleared }
 
 // Listed returns every server that a log's layout lists.
-func Listed(log *layout.Log) (servers []Lessee) {
+func Listed(log *layout.Log) (servers []Leaseholder) {
 	for _, n := range slices.Concat(log.Replicas(), log.Lookups) {
-		servers = append(servers, Lessee{Name: n.Name})
+		servers = append(servers, Leaseholder{Name: n.Name})
 	}
 	return servers
 }
 
-func (s *Snapshot) enrol(servers []Lessee) {
+func (s *Snapshot) enrol(servers []Leaseholder) {
 	g := &s.Clearing
-	g.Lessees = slices.Clone(g.Lessees)
+	g.Leaseholders = slices.Clone(g.Leaseholders)
 	for _, server := range servers {
 		server.Since = s.Frontier.Size
 		if i, found := g.find(server.Name); !found {
-			g.Lessees = slices.Insert(g.Lessees, i, server)
+			g.Leaseholders = slices.Insert(g.Leaseholders, i, server)
 		} else if !g.Has(server) {
-			g.Lessees[i] = server
+			g.Leaseholders[i] = server
 		}
 	}
 }
 
 // StartClearing enrols the servers that may have had a lease so far. Release 0.6.1 cannot read it, and so cannot lead after it.
 type StartClearing struct {
-	Servers []Lessee
+	Servers []Leaseholder
 	Voters  uint64 // a digest
 }
 
 // Code implements wire.Message.
 func (m *StartClearing) Code(c *wire.Codec) {
-	codeLessees(c, &m.Servers)
+	codeLeaseholders(c, &m.Servers)
 	wire.Uint(c, &m.Voters)
 }
 
@@ -122,18 +122,18 @@ func (s *Snapshot) startClearing(m *StartClearing, horizon, cleared epoch.Rank) 
 	s.enrol(m.Servers)
 }
 
-// Enrol adds lessees, or records a new process of one. It is proposed only once clearing has started.
-type Enrol struct{ Servers []Lessee }
+// Enrol adds leaseholders, or records a new process of one. It is proposed only once clearing has started.
+type Enrol struct{ Servers []Leaseholder }
 
 // Code implements wire.Message.
-func (m *Enrol) Code(c *wire.Codec) { codeLessees(c, &m.Servers) }
+func (m *Enrol) Code(c *wire.Codec) { codeLeaseholders(c, &m.Servers) }
 
 func (m *Enrol) apply(s *State) Outcome {
 	s.enrol(m.Servers)
 	return Outcome{}
 }
 
-// Release removes a lessee, unless another process than Process has enrolled under its name, or it enrolled at the
+// Release removes a leaseholder, unless another process than Process has enrolled under its name, or it enrolled at the
 // size Before or later. So a process cannot release the one that was started after it. A Process of zero stands for any.
 type Release struct {
 	Name    string
@@ -154,13 +154,13 @@ func (m *Release) Changes(s *Snapshot) bool {
 	if !found {
 		return false
 	}
-	lessee := s.Clearing.Lessees[i]
-	return lessee.Since < m.Before && (m.Process == 0 || lessee.Process == 0 || lessee.Process == m.Process)
+	leaseholder := s.Clearing.Leaseholders[i]
+	return leaseholder.Since < m.Before && (m.Process == 0 || leaseholder.Process == 0 || leaseholder.Process == m.Process)
 }
 
 func (m *Release) apply(s *State) Outcome {
 	if m.Changes(&s.Snapshot) {
-		s.Clearing.Lessees = slices.DeleteFunc(slices.Clone(s.Clearing.Lessees), func(l Lessee) bool { return l.Name == m.Name })
+		s.Clearing.Leaseholders = slices.DeleteFunc(slices.Clone(s.Clearing.Leaseholders), func(l Leaseholder) bool { return l.Name == m.Name })
 	}
 	return Outcome{}
 }
@@ -198,7 +198,7 @@ func (m *ChangeVoters) apply(s *State) Outcome {
 	return Outcome{}
 }
 
-// Clear raises the horizon, and the rank that every lessee has acknowledged for the voters with some serial number.
+// Clear raises the horizon, and the rank that every leaseholder has acknowledged for the voters with some serial number.
 type Clear struct {
 	Horizon, Cleared epoch.Rank
 	Voters           uint64

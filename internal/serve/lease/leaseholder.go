@@ -21,28 +21,28 @@ func newProcess() uint64 {
 	return binary.BigEndian.Uint64(number[:]) | 1
 }
 
-// Lessee returns what this server tells the leader of itself. Every later lookup is decided accordingly.
-func (k *Keeper) Lessee() protocol.Lessee {
+// Leaseholder returns what this server tells the leader of itself. Every later lookup is decided accordingly.
+func (k *Keeper) Leaseholder() protocol.Leaseholder {
 	s := k.state.Load()
-	lessee := protocol.Lessee{Name: k.env.Self.Name, Horizon: s.lease.horizon, Voters: s.voters.Serial, Resigned: s.resigned, Incarnation: k.server.Incarnation()}
+	leaseholder := protocol.Leaseholder{Name: k.env.Self.Name, Horizon: s.lease.horizon, Voters: s.voters.Serial, Resigned: s.resigned, Incarnation: k.server.Incarnation()}
 	if !s.enrolled {
-		lessee.Process = k.process
+		leaseholder.Process = k.process
 	}
-	return lessee
+	return leaseholder
 }
 
 // renewal returns a request for this server first, and then for every call of Relay that is under way.
 func (k *Keeper) renewal() *protocol.Renewal {
-	lessees := []protocol.Lessee{k.Lessee()}
+	leaseholders := []protocol.Leaseholder{k.Leaseholder()}
 	for _, relayed := range k.state.Load().relayed {
-		lessees = append(lessees, relayed.Lessees...)
+		leaseholders = append(leaseholders, relayed.Leaseholders...)
 	}
-	return &protocol.Renewal{Lessees: lessees}
+	return &protocol.Renewal{Leaseholders: leaseholders}
 }
 
 // Relay implements protocol.Renew on a replica. The callers that arrive together share one request to the leader.
 func (k *Keeper) Relay(ctx context.Context, caller layout.Identity, q *protocol.Renewal) (*protocol.Promise, error) {
-	q.Lessees = q.From(caller)
+	q.Leaseholders = q.From(caller)
 	k.update(func(s *state) { s.relayed = append(slices.Clip(s.relayed), q) })
 	defer k.update(func(s *state) {
 		s.relayed = slices.DeleteFunc(slices.Clone(s.relayed), func(other *protocol.Renewal) bool { return other == q })
