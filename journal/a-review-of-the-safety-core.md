@@ -39,7 +39,7 @@ But only the sequencers' own logs and the manual named it. `status` now does too
 
 | Limit | Outcome |
 | --- | --- |
-| Every disk of a log goes back to its first bundle within an hour of `init`. | Expected to fail: `TestFirstBundlesStartNoSecondLogWithinTheFirstHour`. Nothing tells that from a first start, short of a `vouch` for each new log. |
+| Every disk of a log goes back to its first bundle within an hour of `init`. | Expected to fail: `TestFirstNodeFoldersStartNoSecondLogWithinTheFirstHour`. Nothing tells that from a first start, short of a `vouch` for each new log. |
 | A dead start with a fast clock, and then an empty disk | Expected to fail: `TestADeadStartWithAFastClockDoesNotSupersedeAnEmptyReplacement`. |
 | A sealed server with old files shows a dropped key a tombstone. | Expected to fail: `TestASealedServerWithOldFilesShowsNoTombstoneToADroppedKey`. |
 | One donor has trimmed its journal, and the other is slow. | Expected to fail: `TestNoRepairStartsWhileTheOnlyLongJournalIsSlow`. |

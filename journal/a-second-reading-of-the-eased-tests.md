@@ -61,7 +61,7 @@ Release 0.5.0 applied a late trail in `recover`. Since e92b8a79 the trail is nam
 | Count | Stories | Today |
 | --- | --- | --- |
 | 12 | Two or three recoveries, lost logs, another folder, a source that returns, a copy with no notice or with the value erased, a silent server | Ported as nine tests in `recovery_late_chain_test.go` |
-| 4 | A trail after the fill, after the notice, through the command, and for a sealed log | `TestATrailThatComesAfterTheFillHoldsUpTheNotice`, `TestALateTrailIsSettledByErasingItsLabelsAgain`, and the command's tests |
+| 4 | A trail after the fill, after the notice, through the command, and for a sealed log | `TestAnErasureLogThatComesAfterTheFillHoldsUpTheNotice`, `TestALateTrailIsSettledByErasingItsLabelsAgain`, and the command's tests |
 | 4 | A further recovery | `TestAFurtherRecoveryWaitsForWhatAnEarlierFillLacked`, `TestTheRepeatOfALateErasureOutlastsAFurtherRecovery` |
 | 3 | A later value is spared | `TestASparedValueOutlastsMovesAndRecoveries`. One that was saved before a seal can no longer be spared, which is a weaker promise. |
 | 4 | The dry run, progress file and stop of that step, and replicas of 0.4.0 | Gone with their mechanism |

@@ -3,7 +3,7 @@
 ## The problem
 
 A log could start by itself for an hour after `init`. If every node and witness went back to its first bundle within that hour, the log started again under the same key, and forked.
-A deployment script that is run twice does just that. `TestFirstBundlesStartNoSecondLogWithinTheFirstHour` showed it.
+A deployment script that is run twice does just that. `TestFirstNodeFoldersStartNoSecondLogWithinTheFirstHour` showed it.
 
 No rule inside the nodes can close this. After such a reset every disk is what it was at the first start, so whatever let the nodes start then lets them start again.
 Something outside the bundles must remember the first start.

@@ -107,7 +107,7 @@ The files that hold values have no names, so none outlasts the command, even if 
 }
 
 func (a *app) backupUnpackCommand() *cobra.Command {
-	var bundle string
+	var nodeDir string
 	cmd := &cobra.Command{
 		Use: "unpack PLACE FOLDER", Short: "Write out a backup's logs as replicas' data, and the operator's files", Args: cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -116,8 +116,8 @@ func (a *app) backupUnpackCommand() *cobra.Command {
 			} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return err
 			}
-			if bundle != "" {
-				return a.unpackReplica(cmd.Context(), args[0], bundle, args[1])
+			if nodeDir != "" {
+				return a.unpackReplica(cmd.Context(), args[0], nodeDir, args[1])
 			}
 			summary, err := a.readBackup(cmd.Context(), args[0], func(r *backup.Reader) error { return r.Unpack(cmd.Context(), args[1]) })
 			if err != nil {
@@ -126,19 +126,19 @@ func (a *app) backupUnpackCommand() *cobra.Command {
 			return a.print(summary, "%sThe logs are in %s/logs, and the operator's files in %[2]s/operator. No erasure reaches them there.", describeBackup(summary), args[1])
 		},
 	}
-	cmd.Flags().StringVar(&bundle, "replica", "", "the node `folder` of a sealed log's replica; only that replica's data is then written")
+	cmd.Flags().StringVar(&nodeDir, "replica", "", "the node `folder` of a sealed log's replica; only that replica's data is then written")
 	return cmd
 }
 
-func (a *app) unpackReplica(ctx context.Context, place, bundle, data string) error {
-	f, err := deploy.Open(bundle)
+func (a *app) unpackReplica(ctx context.Context, place, nodeDir, data string) error {
+	f, err := deploy.Open(nodeDir)
 	if err != nil {
 		return err
 	}
 	defer f.Close()
 	replica := f.Node(f.Credentials().Identity.Name)
 	if replica == nil || replica.Role != layout.Replica {
-		return usagef("%s is not a replica's bundle", bundle)
+		return usagef("%s is not a replica's folder", nodeDir)
 	}
 	summary, err := a.readBackup(ctx, place, func(r *backup.Reader) error { return r.UnpackReplica(ctx, f.Layout().Log(replica.Log), replica, data) })
 	if err != nil {

@@ -72,7 +72,7 @@ The token can look up any label, so keep the file as private as a node's folder.
 			return usagef("--life and --rate must be positive")
 		}
 		if deploy.Exists(args[0]) {
-			return usagef("%s is an operator's folder or a node's bundle: give the edge a folder of its own", args[0])
+			return usagef("%s is an operator's folder or a node's folder: give the edge a folder of its own", args[0])
 		}
 		if err := f.CheckEdgeRegion(*region); err != nil {
 			return usagef("%v", err)

@@ -49,7 +49,7 @@ label has such a value, it erases nothing. Say --sparing-later to finish the fir
 	cmd.Flags().BoolVar(&o.sparingLater, "sparing-later", false, "repeat an earlier erasure, and keep each current value that was saved after it")
 	cmd.MarkFlagsMutuallyExclusive("including-later", "sparing-later")
 	cmd.Flags().BoolVar(&o.includingUnknown, "including-unknown", false, "also mark labels that the directory does not have, which refuses their rows that are on their way")
-	cmd.Flags().StringVar(&o.reference, "reference", "", "a note for the audit trail, such as a ticket's number")
+	cmd.Flags().StringVar(&o.reference, "reference", "", "a note for the erasure log, such as a ticket's number")
 	cmd.RunE = a.with(a.currentFolder(deploy.RunningNodes), func(ctx context.Context, f *deploy.Folder, args []string) error {
 		if (*file == "") == (len(args) == 0) {
 			return usageError{errors.New("give either one label or --file")}
@@ -92,15 +92,15 @@ type erasedJSON struct {
 }
 
 func (a *app) erase(ctx context.Context, f *deploy.Folder, labels [][]byte, subject string, o eraseOptions) error {
-	trail := f.Trail(operatorOf(f))
-	trail.IncludingLater = o.includingLater
+	erasureLog := f.ErasureLog(operatorOf(f))
+	erasureLog.IncludingLater = o.includingLater
 	err := a.during("looking for earlier erasures", func() (err error) {
-		trail.Spared, err = planRepeat(ctx, f, trail, labels, o)
+		erasureLog.Spared, err = planRepeat(ctx, f, erasureLog, labels, o)
 		return err
 	})
 	var unchecked map[string]bool
 	if err == nil && !o.includingUnknown {
-		unchecked, err = checkKnown(ctx, f, trail, labels)
+		unchecked, err = checkKnown(ctx, f, erasureLog, labels)
 	}
 	if err := cmp.Or(err, ctx.Err()); err != nil {
 		return err
@@ -109,7 +109,7 @@ func (a *app) erase(ctx context.Context, f *deploy.Folder, labels [][]byte, subj
 	var erasure operator.Erasure
 	failure := a.during("erasing", func() (err error) {
 		// The folder is checked again last, when every server that it knows has just answered.
-		entry, erasure, err = trail.Erase(ctx, labels, o.reference, func(ctx context.Context) error { return f.CheckCurrent(ctx, deploy.MostSequencers) })
+		entry, erasure, err = erasureLog.Erase(ctx, labels, o.reference, func(ctx context.Context) error { return f.CheckCurrent(ctx, deploy.MostSequencers) })
 		if err != nil {
 			return err
 		}
@@ -181,34 +181,34 @@ It exits with 3 if a recovery lacked one of them, and its labels have yet to be 
 		if len(args) > 0 {
 			label, err = bytesOf(args[0])
 		}
-		trail := f.Trail(operatorOf(f))
+		erasureLog := f.ErasureLog(operatorOf(f))
 		if err == nil && (len(*withdraw) > 0 || *share) {
 			err = a.checkCurrent(ctx, f, deploy.RunningNodes)
 		}
 		if err == nil && len(*withdraw) > 0 {
-			err = trail.Withdraw(ctx, *withdraw...)
+			err = erasureLog.Withdraw(ctx, *withdraw...)
 		}
 		if err == nil && *share {
-			err = shareTrail(ctx, f, trail)
+			err = shareErasureLog(ctx, f, erasureLog)
 		}
 		if err != nil {
 			return err
 		}
-		return a.listErasures(ctx, f, trail, label)
+		return a.listErasures(ctx, f, erasureLog, label)
 	})
 	return a.dirFlag(cmd)
 }
 
-// shareTrail also shares which erasures the folder's recoveries applied, so that no other folder takes those for missed.
-func shareTrail(ctx context.Context, f *deploy.Folder, trail *erasurelog.Log) error {
-	past, err := pastRecoveries(f, trail)
+// shareErasureLog also shares which erasures the folder's recoveries applied, so that no other folder takes those for missed.
+func shareErasureLog(ctx context.Context, f *deploy.Folder, erasureLog *erasurelog.Log) error {
+	past, err := pastRecoveries(f, erasureLog)
 	if err == nil {
-		_, err = trail.Gather(ctx, nil, false)
+		_, err = erasureLog.Gather(ctx, nil, false)
 	}
 	if err == nil {
 		err = past.NoteEarlierFills(ctx)
 	}
-	if err := cmp.Or(trail.Share(ctx), err); err != nil {
+	if err := cmp.Or(erasureLog.Share(ctx), err); err != nil {
 		return err
 	}
 	return f.ConfirmKeepers(ctx)
@@ -220,36 +220,36 @@ type erasuresJSON struct {
 	Partial  bool               `json:"partial,omitempty"` // those from other folders may be missing
 }
 
-func (a *app) listErasures(ctx context.Context, f *deploy.Folder, trail *erasurelog.Log, label []byte) error {
-	read := trail.Browse
+func (a *app) listErasures(ctx context.Context, f *deploy.Folder, erasureLog *erasurelog.Log, label []byte) error {
+	read := erasureLog.Browse
 	if label != nil {
-		read = func(ctx context.Context) (bool, error) { return trail.Gather(ctx, nil, false) }
+		read = func(ctx context.Context) (bool, error) { return erasureLog.Gather(ctx, nil, false) }
 	}
 	whole, err := read(ctx)
 	if err != nil {
 		return err
 	}
-	entries := trail.List(label)
-	text := cmp.Or(describeTrail(entries), "No such erasure is recorded.\n")
+	entries := erasureLog.List(label)
+	text := cmp.Or(describeErasureLog(entries), "No such erasure is recorded.\n")
 	if !whole {
 		text += "Too few replicas and witnesses answered, so erasures from other folders may be missing."
 	}
 	if err := a.print(erasuresJSON{entries, !whole}, "%s", text); err != nil {
 		return err
 	}
-	ids, err := unapplied(f, trail)
+	ids, err := unapplied(f, erasureLog)
 	return cmp.Or(err, recovery.ErrUnapplied(slices.DeleteFunc(ids, func(id string) bool {
 		return !slices.ContainsFunc(entries, func(e erasurelog.Entry) bool { return e.ID == id })
 	})))
 }
 
-// pastRecoveries returns what judges the recoveries that have been made, by a trail that has been read.
+// pastRecoveries returns what judges the recoveries that have been made, by an erasure log that has been read.
 func pastRecoveries(f *deploy.Folder, gathered *erasurelog.Log) (*recovery.Recovery, error) {
 	shipped, err := deploy.ReadRecovery(f.Dir)
 	if err != nil {
 		return nil, err
 	}
-	return &recovery.Recovery{Operator: operatorOf(f), Shipped: shipped.Notice, Earlier: shipped.Earlier, Trail: gathered, State: host.Dir(filepath.Join(f.Dir, deploy.RecoveryDir))}, nil
+	return &recovery.Recovery{Operator: operatorOf(f), Shipped: shipped.Notice, Earlier: shipped.Earlier, ErasureLog: gathered, State: host.Dir(filepath.Join(f.Dir, deploy.RecoveryDir))}, nil
 }
 
 // unapplied returns the erasures that a recovery was made without, so that their values may be served again.
@@ -263,15 +263,15 @@ func unapplied(f *deploy.Folder, gathered *erasurelog.Log) ([]string, error) {
 
 // checkApplied fails if a recovery lacked an erasure that has not been repeated.
 func checkApplied(ctx context.Context, f *deploy.Folder) error {
-	trail := f.Trail(operatorOf(f))
-	if _, err := trail.Browse(ctx); err != nil {
+	erasureLog := f.ErasureLog(operatorOf(f))
+	if _, err := erasureLog.Browse(ctx); err != nil {
 		return err
 	}
-	ids, err := unapplied(f, trail)
+	ids, err := unapplied(f, erasureLog)
 	return cmp.Or(err, recovery.ErrUnapplied(ids))
 }
 
-func describeTrail(entries []erasurelog.Entry) string {
+func describeErasureLog(entries []erasurelog.Entry) string {
 	var text strings.Builder
 	for _, e := range entries {
 		outcome := "complete"

@@ -14,8 +14,8 @@ const labelsPerComparison = 16 << 10
 
 // checkKnown refuses to erase a label that is probably mistyped, since no log has it and it has never been erased.
 // It returns the labels about which the logs did not answer. Their erasure must not wait, since a log may be lost.
-func checkKnown(ctx context.Context, f *deploy.Folder, trail *erasurelog.Log, labels [][]byte) (unchecked map[string]bool, _ error) {
-	labels = slices.DeleteFunc(slices.Clone(labels), trail.HasErased)
+func checkKnown(ctx context.Context, f *deploy.Folder, erasureLog *erasurelog.Log, labels [][]byte) (unchecked map[string]bool, _ error) {
+	labels = slices.DeleteFunc(slices.Clone(labels), erasureLog.HasErased)
 	if len(labels) == 0 {
 		return nil, nil
 	}

@@ -40,18 +40,18 @@ func (a *app) keepOffering(ctx context.Context, f *deploy.Folder, log *layout.Lo
 	}
 }
 
-// startLogInPlace offers a sequencer's log its voucher, if the bundle still lies under nodes/ in the operator's folder.
+// startLogInPlace offers a sequencer's log its voucher, if the node folder still lies under nodes/ in the operator's folder.
 func (a *app) startLogInPlace(ctx context.Context) {
-	bundle, err := filepath.Abs(a.dir)
+	nodeDir, err := filepath.Abs(a.dir)
 	if err != nil {
 		return
 	}
-	f, err := deploy.Open(filepath.Dir(filepath.Dir(bundle)))
-	if err != nil { // the bundle has been copied to its own machine
+	f, err := deploy.Open(filepath.Dir(filepath.Dir(nodeDir)))
+	if err != nil { // the node folder has been copied to its own machine
 		return
 	}
 	defer f.Close()
-	if n := f.Node(filepath.Base(bundle)); n != nil && n.Role == layout.Sequencer {
+	if n := f.Node(filepath.Base(nodeDir)); n != nil && n.Role == layout.Sequencer {
 		a.keepOffering(ctx, f, f.Layout().Log(n.Log), func() {})
 	}
 }

@@ -72,9 +72,9 @@ type checkedDisk struct {
 	Sound   bool   `json:"sound"`
 	Finding string `json:"finding"`
 
-	bundle string
-	config *kt.Configuration // of its log; nil for the registrar
-	check  func(*checkedDisk) (string, error)
+	nodeDir string
+	config  *kt.Configuration // of its log; nil for the registrar
+	check   func(*checkedDisk) (string, error)
 	// unerased counts the labels for which the later logs record no erasure.
 	unerased func([]epoch.LabelHash) (int, error)
 	// unerasedByPeers counts the versions that no voting replica has erased.
@@ -89,13 +89,13 @@ var diskChecks = map[layout.Role]func(*checkedDisk) (string, error){
 func chooseDisks(f *deploy.Folder, names []string, data string) (disks []*checkedDisk, err error) {
 	self := f.Credentials().Identity
 	for _, n := range f.Layout().Nodes() {
-		bundle := deploy.Bundle(f.Dir, n.Name)
+		nodeDir := deploy.NodeFolder(f.Dir, n.Name)
 		if n.Identity == self {
-			bundle = f.Dir
+			nodeDir = f.Dir
 		} else if self.Role != layout.Operator {
 			continue
 		}
-		d := &checkedDisk{Name: n.Name, Data: cmp.Or(data, deploy.Data(bundle)), bundle: bundle, check: diskChecks[n.Role]}
+		d := &checkedDisk{Name: n.Name, Data: cmp.Or(data, deploy.Data(nodeDir)), nodeDir: nodeDir, check: diskChecks[n.Role]}
 		if d.check == nil || len(names) > 0 && !slices.Contains(names, n.Name) {
 			continue
 		}
@@ -180,7 +180,7 @@ func (d *checkedDisk) judgeBlanks(blanks []store.Blank) (string, error) {
 	const advice = "start it as it is, since it is no use as a copy until it has caught up"
 	early := fmt.Sprintf("it lacks %d values whose erasure it has yet to reach: %s", len(blanks), advice)
 	switch lost, err := d.unerasedByPeers(blanks); {
-	case lost == 0 && d.Data == deploy.Data(d.bundle):
+	case lost == 0 && d.Data == deploy.Data(d.nodeDir):
 		return "; " + early, nil
 	case lost == 0:
 		return "", api.Errorf(api.Unavailable, "%s", early)
@@ -217,7 +217,7 @@ func (d *checkedDisk) witness() (string, error) {
 	case err != nil || state.Head.Size == 0:
 		return "no head yet", err
 	case len(state.Fork) > 0:
-		path := filepath.Join(d.bundle, "evidence")
+		path := filepath.Join(d.nodeDir, "evidence")
 		if err := os.WriteFile(path, client.RefutationEvidence(d.config, state.Head, state.Fork), 0o644); err != nil {
 			return "", err
 		}

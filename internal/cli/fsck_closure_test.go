@@ -11,7 +11,7 @@ import (
 
 func TestFsckFindsADamagedRecordOfAClosureAndAStartReplacesIt(t *testing.T) {
 	d := startRecoveryDrill(t)
-	node := &recoveryDrill{T: t, dir: deploy.Bundle(d.dir, "old-seq-1")}
+	node := &recoveryDrill{T: t, dir: deploy.NodeFolder(d.dir, "old-seq-1")}
 	d.kill("old-seq-1")
 	d.must(os.WriteFile(filepath.Join(d.data("old-seq-1"), wal.ClosureFile), []byte("damaged"), 0o600))
 	node.says(1, wal.ClosureFile+" is damaged", "fsck")

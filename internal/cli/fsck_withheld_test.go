@@ -26,14 +26,14 @@ func TestFsckFailsValuesThatNobodyErased(t *testing.T) {
 }
 
 func TestFsckPassesMissingValuesOnlyInANodesOwnFolderAndOnItsPeersWord(t *testing.T) {
-	bundle, down := t.TempDir(), errors.New("down")
-	own := deploy.Data(bundle)
+	nodeDir, down := t.TempDir(), errors.New("down")
+	own := deploy.Data(nodeDir)
 	if err := os.Mkdir(own, 0o700); err != nil {
 		t.Fatal(err)
 	}
 	lacking := func(data string, lost int, silence error) *checkedDisk {
 		return &checkedDisk{
-			Data: data, bundle: bundle, unerasedByPeers: func([]store.Blank) (int, error) { return lost, silence },
+			Data: data, nodeDir: nodeDir, unerasedByPeers: func([]store.Blank) (int, error) { return lost, silence },
 			check: func(d *checkedDisk) (string, error) { return d.judgeBlanks(make([]store.Blank, 2)) },
 		}
 	}

@@ -113,7 +113,7 @@ If an address for phones has changed, also publish %[1]s/` + deploy.AddressesFil
 
 // redeploy makes a change to the operator's folder, and says what to do next.
 func (a *app) redeploy(advice string, change func() error) error {
-	if err := a.during("writing bundles", change); err != nil {
+	if err := a.during("writing node folders", change); err != nil {
 		return err
 	}
 	f, err := deploy.Open(a.dir)
@@ -122,18 +122,18 @@ func (a *app) redeploy(advice string, change func() error) error {
 	}
 	defer f.Close()
 	nodes := layout.Names(f.Layout().Nodes())
-	bundles, err := deploy.Bundles(f.Dir)
+	nodeDirs, err := deploy.NodeFolders(f.Dir)
 	if err != nil {
 		return err
 	}
 	text := fmt.Sprintf("Revision %[2]d has %[3]d nodes.\n"+advice, a.dir, f.Revision(), len(nodes))
 	// They are not deleted here, because a node may be running from one, with its only data.
-	removed := slices.DeleteFunc(bundles, func(name string) bool { return f.Node(name) != nil })
+	removed := slices.DeleteFunc(nodeDirs, func(name string) bool { return f.Node(name) != nil })
 	if len(removed) > 0 {
-		text += "\nThese bundles are of removed nodes, and still hold keys. Stop the nodes and delete them: " + strings.Join(removed, ", ") + "."
+		text += "\nThese node folders are of removed nodes, and still hold keys. Stop the nodes and delete them: " + strings.Join(removed, ", ") + "."
 	}
 	for _, name := range nodes {
-		if err := deploy.CheckWebFile(deploy.Bundle(f.Dir, name)); err != nil {
+		if err := deploy.CheckWebFile(deploy.NodeFolder(f.Dir, name)); err != nil {
 			fmt.Fprintf(a.log, "keyferry: %v. Renew or delete that file before you copy its folder.\n", err)
 		}
 	}

@@ -89,7 +89,7 @@ func (a *app) prepareVolumeCommand() *cobra.Command {
 func prepareVolume(f *deploy.Folder, data, permit string) (string, error) {
 	self := f.Node(f.Credentials().Identity.Name)
 	if self == nil {
-		return "", fmt.Errorf("%s is not a node's bundle", f.Dir)
+		return "", fmt.Errorf("%s is not a node's folder", f.Dir)
 	}
 	if err := os.MkdirAll(data, 0o700); err != nil {
 		return "", err

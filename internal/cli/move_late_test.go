@@ -19,7 +19,7 @@ func (d *recoveryDrill) addThirdLog() {
 
 func TestNoMoveCopiesAValueWhoseErasureCameLate(t *testing.T) {
 	d := startRecoveryDrill(t)
-	d.recoverBeforeATrailIsBrought()
+	d.recoverBeforeAnErasureLogIsBrought()
 	d.addThirdLog()
 	d.refusesToMove("Run 'keyferry erase' for their labels again")
 	d.run(0, "erase", "leaver")

@@ -122,7 +122,7 @@ func (r *recovering) run(ctx context.Context, f *deploy.Folder, _ []string) erro
 	}
 	logs, shown := r.folder.Layout().Logs, r.progress("")
 	r.to, job.Operator, job.Progress = cmp.Or(r.to, logs[len(logs)-1].Name), operatorOf(r.folder), shown.Step
-	job.Trail = r.folder.Trail(job.Operator)
+	job.ErasureLog = r.folder.ErasureLog(job.Operator)
 	if !r.dry && !r.cancel && !r.appsUpdated {
 		if err := r.askAboutApps(r.folder, r.strandedApps()); err != nil {
 			return err
@@ -201,7 +201,7 @@ func checkReopened(ctx context.Context, f *deploy.Folder, log *layout.Log) error
 	if len(f.Layout().After(log.Name)) == 0 {
 		return nil
 	}
-	bases, err := f.Trail(operatorOf(f)).ReadBases(ctx)
+	bases, err := f.ErasureLog(operatorOf(f)).ReadBases(ctx)
 	return cmp.Or(err, recovery.CheckReopened(f.Layout(), bases, log.Name))
 }
 
@@ -338,13 +338,13 @@ func (r *recovering) checkLocal(ctx context.Context) (adding bool, _ error) {
 	return adding, nil
 }
 
-// gatherCopies completes the job's copies from the bundles. A folder with no store in it is no copy,
+// gatherCopies completes the job's copies from the node folders. A folder with no store in it is no copy,
 // and no node can start on the others until the locks are closed.
 func (r *recovering) gatherCopies(job *recovery.Recovery) (locks []io.Closer) {
 	if r.cluster != nil {
 		job.Stopped = map[string]host.Disk{}
 		for _, n := range erasures.Keepers(r.folder.Layout()) {
-			job.Stopped[n.Name] = host.ReadOnlyDir{Dir: host.Dir(deploy.Data(deploy.Bundle(r.folder.Dir, n.Name)))}
+			job.Stopped[n.Name] = host.ReadOnlyDir{Dir: host.Dir(deploy.Data(deploy.NodeFolder(r.folder.Dir, n.Name)))}
 		}
 	}
 	for _, log := range r.folder.Layout().Logs {
@@ -357,7 +357,7 @@ func (r *recovering) gatherCopies(job *recovery.Recovery) (locks []io.Closer) {
 			continue
 		}
 		for _, n := range log.Replicas() {
-			data := deploy.Data(deploy.Bundle(r.folder.Dir, n.Name))
+			data := deploy.Data(deploy.NodeFolder(r.folder.Dir, n.Name))
 			if empty, err := store.IsEmpty(host.Dir(data)); empty && err == nil || errors.Is(err, fs.ErrNotExist) {
 				continue
 			}

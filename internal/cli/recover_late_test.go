@@ -22,7 +22,7 @@ func (d *recoveryDrill) copyReplicas(log string) []string {
 	return args
 }
 
-func TestAnErasureOutlastsTheLossOfItsTrail(t *testing.T) {
+func TestAnErasureOutlastsTheLossOfItsErasureLog(t *testing.T) {
 	d := startRecoveryDrill(t)
 	d.run(0, "update", "--device=cli", "leaver", "personal")
 	fromBackup := d.copyReplicas("old")
@@ -31,7 +31,7 @@ func TestAnErasureOutlastsTheLossOfItsTrail(t *testing.T) {
 	d.says(0, "TICKET-7", "erasures", "leaver")
 	d.kill("old-")
 	d.each("old-", func(_ *local.Cluster, node string) error { return os.RemoveAll(d.data(node)) })
-	d.says(1, "the trail has no erasure", append(fromBackup, "--erasure=20270101T000000.000Z-NOWHERE0")...)
+	d.says(1, "the erasure log has no erasure", append(fromBackup, "--erasure=20270101T000000.000Z-NOWHERE0")...)
 	fromBackup = d.givingUpLaterHeads(fromBackup...) // the erasure's record shows that the log went on
 	d.says(3, "--without-witnesses", fromBackup...)
 	d.run(0, append(fromBackup, "--without-witnesses")...)
@@ -39,8 +39,8 @@ func TestAnErasureOutlastsTheLossOfItsTrail(t *testing.T) {
 	d.says(1, "no recovery to cancel", "recover", "--cancel")
 }
 
-// recoverBeforeATrailIsBrought recovers from a backup, without an erasure that only a folder records, as release 0.5.0 left it.
-func (d *recoveryDrill) recoverBeforeATrailIsBrought() {
+// recoverBeforeAnErasureLogIsBrought recovers from a backup, without an erasure that only a folder records, as release 0.5.0 left it.
+func (d *recoveryDrill) recoverBeforeAnErasureLogIsBrought() {
 	d.run(0, "update", "--device=cli", "leaver", "personal")
 	fromBackup := d.copyReplicas("old")
 	d.run(0, "erase", "leaver")
@@ -54,9 +54,9 @@ func (d *recoveryDrill) recoverBeforeATrailIsBrought() {
 	d.must(os.Rename(d.path("elsewhere"), d.path("erasures/brought")))
 }
 
-func TestATrailThatIsBroughtAfterARecoveryIsNamedUntilItIsWithdrawn(t *testing.T) {
+func TestAnErasureLogThatIsBroughtAfterARecoveryIsNamedUntilItIsWithdrawn(t *testing.T) {
 	d := startRecoveryDrill(t)
-	d.recoverBeforeATrailIsBrought()
+	d.recoverBeforeAnErasureLogIsBrought()
 	d.says(3, "may be served", "erasures", "--share")
 	d.must(os.RemoveAll(d.path("erasures")))
 	id := strings.Fields(d.run(3, "erasures", "leaver"))[0]
@@ -94,7 +94,7 @@ func TestARecoveryEndsFromAFolderWhoseTokenKeyWasDropped(t *testing.T) {
 
 func TestTheRepeatOfALateErasureAsksBeforeItDestroysALaterValue(t *testing.T) {
 	d := startRecoveryDrill(t)
-	d.recoverBeforeATrailIsBrought()
+	d.recoverBeforeAnErasureLogIsBrought()
 	d.run(0, "update", "--device=another", "leaver", "later")
 	d.says(1, "--including-later", "erase", "leaver")
 	d.says(0, "later", "lookup", "--device=another", "leaver") // a new phone could be shown the head before
@@ -107,7 +107,7 @@ func TestTheRepeatOfALateErasureAsksBeforeItDestroysALaterValue(t *testing.T) {
 // Only a withdrawal spares a later value. Until then the erasure is reported as lacking, so no erasure that stands has a readable value unannounced.
 func TestALateErasureOfALabelThatIsSparedCountsAsLackingUntilItIsWithdrawn(t *testing.T) {
 	d := startRecoveryDrill(t)
-	d.recoverBeforeATrailIsBrought()
+	d.recoverBeforeAnErasureLogIsBrought()
 	d.run(0, "update", "--device=another", "leaver", "later")
 	d.says(1, "stay readable as earlier versions", "erase", "leaver")
 	d.run(0, "erase", "account-0")
@@ -131,7 +131,7 @@ func TestARecoveryOfAClusterThatIsDownStartsItsEdge(t *testing.T) {
 
 func TestTheRepeatOfALateErasureSparesALaterValue(t *testing.T) {
 	d := startRecoveryDrill(t, "--lookup-servers=1")
-	d.recoverBeforeATrailIsBrought()
+	d.recoverBeforeAnErasureLogIsBrought()
 	d.run(0, "update", "--device=another", "leaver", "later")
 	d.must(os.RemoveAll(filepath.Join(d.data("lookup-1"), "logs/old"))) // step 10
 	d.says(1, "--sparing-later", "erase", "leaver")

@@ -38,11 +38,11 @@ func (r *recovering) preview(ctx context.Context, job *recovery.Recovery) (*dryR
 	if risk := r.strandedApps(); risk != "" {
 		run.Irreversible = append(run.Irreversible, risk)
 	}
-	trail := r.folder.Trail(job.Operator)
-	if _, err := trail.Gather(ctx, nil, false); err != nil {
+	erasureLog := r.folder.ErasureLog(job.Operator)
+	if _, err := erasureLog.Gather(ctx, nil, false); err != nil {
 		return nil, err
 	}
-	for _, e := range slices.DeleteFunc(trail.List(nil), func(e erasurelog.Entry) bool { return e.Complete || e.Withdrawn }) {
+	for _, e := range slices.DeleteFunc(erasureLog.List(nil), func(e erasurelog.Entry) bool { return e.Complete || e.Withdrawn }) {
 		fate := "What a log took of it stays erased."
 		if job.Wants(e.ID) {
 			fate = "It is applied to every value that is copied. Repeat it afterwards, for labels that had moved."

@@ -117,7 +117,7 @@ func (d *recoveryDrill) destroy(prefix string) {
 	d.each(prefix, (*local.Cluster).Wipe)
 }
 
-func (d *recoveryDrill) data(node string) string { return deploy.Data(deploy.Bundle(d.dir, node)) }
+func (d *recoveryDrill) data(node string) string { return deploy.Data(deploy.NodeFolder(d.dir, node)) }
 
 // backUp stops the cluster, copies the old log's data, and starts it again.
 func (d *recoveryDrill) backUp() {
@@ -535,8 +535,8 @@ func TestAnInterruptedRecoveryGoesOnFromASoundCopy(t *testing.T) {
 	op := operator.Operator{Host: host.OS{}, Net: folder.Net(), Layout: folder.Layout}
 	job := recovery.Recovery{
 		Operator: op, Unwitnessed: true, Target: folder.Layout().Log("new"),
-		Copies: map[string][]recovery.Copy{"old": {{Disk: host.Dir(d.data("old-a-1"))}, {Disk: host.Dir(d.data("old-a-2"))}}},
-		Trail:  folder.Trail(op), Archive: d.path(deploy.ArchiveDir), State: host.Dir(d.path(deploy.RecoveryDir)), SaveEvery: drillAccounts / 10,
+		Copies:     map[string][]recovery.Copy{"old": {{Disk: host.Dir(d.data("old-a-1"))}, {Disk: host.Dir(d.data("old-a-2"))}}},
+		ErasureLog: folder.ErasureLog(op), Archive: d.path(deploy.ArchiveDir), State: host.Dir(d.path(deploy.RecoveryDir)), SaveEvery: drillAccounts / 10,
 		Progress: func(step string, done, _ uint64) {
 			if strings.HasPrefix(step, "copying") && done > drillAccounts/2 {
 				interrupt()

@@ -32,7 +32,7 @@ func TestOnlyARecoveryFromATheftBringsBackWhatAThiefErased(t *testing.T) {
 			d.destroy("old-a")
 
 			d.says(1, `lack the current values of ["account-1"]`, "recover", "--backup", place, head, "--revive")
-			d.says(1, `for "account-1", and the trail has no such erasure`, "recover", "--backup", place, head, "--stolen")
+			d.says(1, `for "account-1", and the erasure log has no such erasure`, "recover", "--backup", place, head, "--stolen")
 			d.run(0, "recover", "--backup", place, head, "--stolen", "--revive")
 			d.says(0, base64.StdEncoding.EncodeToString([]byte("imported key 1")), "lookup", "--json", "--device=contact", "account-1")
 			d.says(0, "was erased", "lookup", "--device=contact", "account-2")

@@ -169,7 +169,7 @@ func (a *app) checkCurrent(ctx context.Context, f *deploy.Folder, needed deploy.
 	switch {
 	case a.nodesDown && needed != deploy.MostSequencers:
 		needed = deploy.AnyNodes
-	case needed == deploy.MostNodes && local.Is(f.Dir): // a trial's nodes run from the bundles in its folder
+	case needed == deploy.MostNodes && local.Is(f.Dir): // a trial's nodes run from the node folders in its folder
 		needed = deploy.RunningNodes
 	}
 	return f.CheckCurrent(ctx, needed)
@@ -184,7 +184,7 @@ func (a *app) heardFlag(cmd *cobra.Command) *cobra.Command {
 // viewersFolder requires the viewer's folder or the operator's, for a command that only watches.
 func viewersFolder(_ context.Context, f *deploy.Folder) error {
 	if !f.Credentials().Identity.Role.IsPerson() {
-		return fmt.Errorf("%s is a node's bundle, not the operator's folder or the viewer's", f.Dir)
+		return fmt.Errorf("%s is a node's folder, not the operator's folder or the viewer's", f.Dir)
 	}
 	return nil
 }

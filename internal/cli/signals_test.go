@@ -35,7 +35,7 @@ func TestANodeOutlivesAHangUpAndItsLogsReader(t *testing.T) {
 			defer reader.Close()
 			spoil(reader, writer)
 			mover := c.Layout().Logs[0].Movers[0].Name
-			node := exec.CommandContext(t.Context(), "keyferry", "node", "--dir", deploy.Bundle(c.Dir, mover))
+			node := exec.CommandContext(t.Context(), "keyferry", "node", "--dir", deploy.NodeFolder(c.Dir, mover))
 			node.Stderr = writer
 			if err := node.Start(); err != nil {
 				t.Fatal(err)

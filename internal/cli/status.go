@@ -168,7 +168,7 @@ func writeRevisions(out io.Writer, f *deploy.Folder, nodes []*status.Node) (outd
 	var behind []string
 	seen := map[string]bool{}
 	for _, n := range nodes {
-		name := cmp.Or(n.Server, n.Name) // of the bundle
+		name := cmp.Or(n.Server, n.Name) // of the node folder
 		if n.Usage == nil || seen[name] {
 			continue
 		}

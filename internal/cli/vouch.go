@@ -66,7 +66,7 @@ func (a *app) vouch(ctx context.Context, f *deploy.Folder, args []string, vouche
 	if err := f.CheckNoLaterHead(ctx, log, state.Head.Size); err != nil {
 		return err
 	}
-	if err := f.Trail(operatorOf(f)).Vouch(ctx, log, state); err != nil {
+	if err := f.ErasureLog(operatorOf(f)).Vouch(ctx, log, state); err != nil {
 		return err
 	}
 	return a.print(map[string]any{"log": log.Name, "tree_size": size},

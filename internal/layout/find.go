@@ -48,7 +48,7 @@ func (c *Cluster) After(name string) (later []*Log) {
 	return later
 }
 
-// Nodes returns every node that is a process, and so has a bundle.
+// Nodes returns every node that is a process, and so has a node folder.
 func (c *Cluster) Nodes() []*Node {
 	return slices.DeleteFunc(c.NodesAndInstances(), func(n *Node) bool { return n.Server != "" })
 }

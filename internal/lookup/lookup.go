@@ -78,10 +78,10 @@ func New(env *role.Env, o Options) (*Server, error) {
 	held := newHoldings(locator, key, &o.Placement)
 	storage := newStorage(env, held, paged.Config{
 		LogID: log.ID(), VerifyHead: config.VerifyHead, Bits: log.PartitionBits, Window: config.Window,
-		Disk: env.Disk, Mirror: env.Mirror, Memory: o.Budget - cacheBytes,
+		Disk: env.Disk, Mirror: env.SecondDisk, Memory: o.Budget - cacheBytes,
 		Workers: (workers + 1) / 2, Loaders: workers, Scheduler: env.Scheduler,
 		KeepsFirst: held.keepsFirst,
-		Gathers:    o.Gathers || env.Mirror != nil, // a second folder says that the disk is small, and may be in memory
+		Gathers:    o.Gathers || env.SecondDisk != nil, // a second folder says that the disk is small, and may be in memory
 	})
 	held.cell, held.erasures = cell.New(env, locator, held.history, held, o.Budget/topShare), erasure.NewReader(env, locator)
 	held.borrower = newBorrower(env, locator)

@@ -78,7 +78,7 @@ func (s *storage) room() (*protocol.Room, error) {
 	open := s.open.Load()
 	switch {
 	case s.full.Load():
-		return paged.FullRoom(s.config.Bits, s.env.Disk, s.env.Mirror), nil
+		return paged.FullRoom(s.config.Bits, s.env.Disk, s.env.SecondDisk), nil
 	case open == nil || open.Err() != nil:
 		return nil, errLoading
 	}

@@ -36,7 +36,7 @@ const (
 
 // Options are the surroundings of a node. Every field may be left out.
 type Options struct {
-	// Data replaces the bundle's data folder.
+	// Data replaces the node folder's data folder.
 	Data   string
 	Logger *slog.Logger
 	// Release is the program's, which the node reports.
@@ -76,13 +76,13 @@ type node struct {
 	forecast                  atomic.Pointer[forecast] // nil at first
 }
 
-// Run runs the node whose bundle is given. When ctx ends, it finishes what it was asked and returns nil.
+// Run runs the node whose folder is given. When ctx ends, it finishes what it was asked and returns nil.
 // A process runs only one node, which sets the Go runtime's limits.
-func Run(ctx context.Context, bundle string, o Options) error {
-	if deploy.IsEdge(bundle) {
-		return RunEdge(ctx, bundle, EdgeOptions{Data: o.Data, Memory: o.MemoryLimit, Linger: o.Linger, Logger: o.Logger})
+func Run(ctx context.Context, nodeDir string, o Options) error {
+	if deploy.IsEdge(nodeDir) {
+		return RunEdge(ctx, nodeDir, EdgeOptions{Data: o.Data, Memory: o.MemoryLimit, Linger: o.Linger, Logger: o.Logger})
 	}
-	folder, err := deploy.OpenBundle(bundle, cmp.Or(o.Data, deploy.Data(bundle)))
+	folder, err := deploy.OpenNodeFolder(nodeDir, cmp.Or(o.Data, deploy.Data(nodeDir)))
 	if err != nil {
 		return err
 	}
@@ -124,7 +124,7 @@ func Run(ctx context.Context, bundle string, o Options) error {
 func newNode(folder *deploy.Folder, o Options) (*node, error) {
 	self := folder.Node(folder.Credentials().Identity.Name)
 	if self == nil {
-		return nil, fmt.Errorf("%s is not a node's bundle: give one of the folders under nodes/", folder.Dir)
+		return nil, fmt.Errorf("%s is not a node's folder: give one of the folders under nodes/", folder.Dir)
 	}
 	o.Data = cmp.Or(o.Data, deploy.Data(folder.Dir))
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.NewTextHandler(os.Stderr, nil))).With("node", self.Name)
@@ -157,7 +157,7 @@ func (n *node) assemble(held *closers) (err error) {
 	n.scheduler.Register(n.traffic)
 	incarnation.RefuseWhileStarting(n.mux) // before the role, whose own answers replace these
 	n.service, err = n.newService(&role.Env{
-		Self: n.self.Identity, Host: host.OS{}, Disk: disk, Mirror: mirror, Net: timedNetwork{n.folder.Net()}, Connect: n.folder.Net().Connect, Mux: n.mux,
+		Self: n.self.Identity, Host: host.OS{}, Disk: disk, SecondDisk: mirror, Net: timedNetwork{n.folder.Net()}, Connect: n.folder.Net().Connect, Mux: n.mux,
 		Layout: n.folder.Layout, Revision: n.folder.Revision, Logger: n.Logger, Metrics: n.metrics, Scheduler: n.scheduler, CheckFolders: n.checkFolders, Witnessed: n.Witnessed,
 		Stolen: deploy.StolenTime,
 	})

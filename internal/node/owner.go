@@ -99,8 +99,8 @@ func errForeign(data string, node *layout.Node, why string) error {
 // or by 0.2.0, or has a damaged mark gives nothing else to go by.
 func checkUnmarked(data string, cluster *layout.Cluster, node *layout.Node) error {
 	self := ownerOf(cluster, node.Identity)
-	if other, found := bundleOwner(data); found && other != self {
-		return errForeign(data, node, "it is in the bundle of "+other.describeTo(self))
+	if other, found := folderOwner(data); found && other != self {
+		return errForeign(data, node, "it is in the folder of "+other.describeTo(self))
 	}
 	names, err := host.Dir(data).List()
 	if err != nil {
@@ -133,21 +133,21 @@ var roleFiles = map[layout.Role]func(name string) bool{
 	layout.Registrar: regexp.MustCompile(`^(manifest|cohort-.*)$`).MatchString,
 }
 
-// bundleOwner returns the node whose bundle has this folder as its data, if there is one.
-func bundleOwner(data string) (o owner, found bool) {
+// folderOwner returns the node whose folder has this folder as its data, if there is one.
+func folderOwner(data string) (o owner, found bool) {
 	resolved, err := filepath.EvalSymlinks(data)
 	if err != nil {
 		return o, false
 	}
 	for _, path := range []string{data, resolved} {
 		path, _ = filepath.Abs(path)
-		bundle, err := deploy.Open(filepath.Dir(path))
+		nodeDir, err := deploy.Open(filepath.Dir(path))
 		if err != nil {
 			continue
 		}
-		bundle.Close()
-		if id := bundle.Credentials().Identity; deploy.Data(bundle.Dir) == path && id.Role != layout.Operator {
-			o, found = ownerOf(bundle.Layout(), id), true
+		nodeDir.Close()
+		if id := nodeDir.Credentials().Identity; deploy.Data(nodeDir.Dir) == path && id.Role != layout.Operator {
+			o, found = ownerOf(nodeDir.Layout(), id), true
 		}
 	}
 	return o, found

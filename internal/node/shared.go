@@ -72,7 +72,7 @@ func (s *sharedServer) open(self *layout.Node, source layout.Source) (_ *shared.
 	if env.Disk, err = takeFolder(deploy.InstanceData(n.Data, self.Log), source(), self, held); err != nil {
 		return nil, err
 	}
-	if env.Mirror, err = takeFolder(n.mirrorOf(self), source(), self, held); err != nil {
+	if env.SecondDisk, err = takeFolder(n.mirrorOf(self), source(), self, held); err != nil {
 		return nil, err
 	}
 	if i.service, err = lookupService(n.folder, env, keys); err != nil {

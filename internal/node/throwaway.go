@@ -10,13 +10,13 @@ import (
 	"keyferry.example/keyferry/internal/host"
 )
 
-// throwawayMark is the file in a bundle that MarkThrowaway writes.
+// throwawayMark is the file in a node folder that MarkThrowaway writes.
 const throwawayMark = "throwaway"
 
-// MarkThrowaway has a bundle's node keep its data in files that have no names, so that nothing outlasts its process.
+// MarkThrowaway has a node keep its data in files that have no names, so that nothing outlasts its process.
 // Such a node forgets all that it has promised, and must be started only once. It is for the log of a backup's check.
-func MarkThrowaway(bundle string) error {
-	return os.WriteFile(filepath.Join(bundle, throwawayMark), nil, 0o600)
+func MarkThrowaway(nodeDir string) error {
+	return os.WriteFile(filepath.Join(nodeDir, throwawayMark), nil, 0o600)
 }
 
 // roleDisk returns the disk on which the node's role runs. A throwaway's begins as a copy of the data folder.

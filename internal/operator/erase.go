@@ -50,7 +50,7 @@ type LogErasure struct {
 	Time kt.Timestamp `json:"timestamp,omitempty"`
 	// Confirmed counts the replicas that said that they serve none of the values.
 	Confirmed int `json:"confirmed"`
-	// Stopped is only in trails from 0.3.0, which took a refused connection for a confirmation.
+	// Stopped is only in erasure logs from 0.3.0, which took a refused connection for a confirmation.
 	Stopped []string `json:"stopped,omitempty"`
 	// Unconfirmed replicas were stopped, out of reach or behind, and may still serve the values.
 	Unconfirmed []string `json:"unconfirmed,omitempty"`

@@ -20,9 +20,9 @@ type Env struct {
 	Self layout.Identity
 	Host host.Host
 	Disk host.Disk
-	// Mirror, if it is not nil, is a lookup server's second folder. It may be on tmpfs, and so be empty after a reboot.
-	Mirror host.Disk
-	// CheckFolders, if it is not nil, fails while the node has a store's files outside Disk and Mirror, where no erasure reaches them.
+	// SecondDisk, if it is not nil, is a lookup server's second folder. It may be on tmpfs, and so be empty after a reboot.
+	SecondDisk host.Disk
+	// CheckFolders, if it is not nil, fails while the node has a store's files outside Disk and SecondDisk, where no erasure reaches them.
 	CheckFolders func() error
 	// Witnessed, if it is not nil, is told the size of the latest head that a witness has synced.
 	Witnessed func(kt.Size)

@@ -158,7 +158,7 @@ func (p poll) clears(now *state.Snapshot, log string, vouched bool) error {
 		return errSilentWitnesses(silent)
 	}
 	if now.Unused() {
-		return fmt.Errorf("the log is new, so %w; unless it has run before from these bundles, %s", errUnwitnessed, vouchAdvice(now, log))
+		return fmt.Errorf("the log is new, so %w; unless it has run before from these node folders, %s", errUnwitnessed, vouchAdvice(now, log))
 	}
 	return fmt.Errorf("%w; unless it was restored from a backup, %s", errUnwitnessed, vouchAdvice(now, log))
 }

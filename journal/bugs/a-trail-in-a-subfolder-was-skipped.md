@@ -8,6 +8,6 @@
 
 **Fix.** It reads subfolders, linked ones too. A recovery refuses any other file that might hold entries, such as a packed trail. Hidden files, keys and the drafts of a killed `erase` are still passed over.
 
-**Test.** `TestATrailIsReadHoweverItWasCopiedOrIsRefused`.
+**Test.** `TestAnErasureLogIsReadHoweverItWasCopiedOrIsRefused`.
 
 **Cost.** Notes that were kept in `erasures/` must be moved out before a recovery.

@@ -44,6 +44,6 @@ since `init` already refuses to put a sequencer back whose bundle holds it. A re
 **What is left.** A copy of a first bundle that is kept elsewhere, and the bundles of a log that is still in the file. Any cell or witness with a head halts such a start. If all of them are emptied too, nothing tells it from the first start.
 That is a restore of the whole log, [where the promises end](../../docs/security.md#assumptions).
 
-**Test.** `TestARemovedSequencersBundleCannotStartItsLogAfresh`. The entry's first test now puts the empty logs back, as an earlier release leaves them.
+**Test.** `TestARemovedSequencersFolderCannotStartItsLogAfresh`. The entry's first test now puts the empty logs back, as an earlier release leaves them.
 
 **Cost.** Each `init` reads the data of removed sequencers that is still in its folder.

@@ -52,7 +52,7 @@ A start must take a leap, since the node may only have been away. `init` could r
 
 ## Tests and cost
 
-`TestANodeNeverStartsFromAnEarlierRevision`, `TestNoFlippedBitChangesWhatANodeRunsOn`, `TestABundleWithNoDigestOpensAndIsFollowed`, `TestANodeStartsAfterMissingRevisionsAndOnAnothersData`,
+`TestANodeNeverStartsFromAnEarlierRevision`, `TestNoFlippedBitChangesWhatANodeRunsOn`, `TestANodeFolderWithNoDigestOpensAndIsFollowed`, `TestANodeStartsAfterMissingRevisionsAndOnAnothersData`,
 `TestANodeTakesUpAStepOfARotationOnlyWhole`, `TestAFailedReloadIsTriedAgain`, `TestTwoFoldersThatMakeOneRevisionAreToldApart` and `TestKeysFromAnOldBackupAreRefusedAtAStartToo`.
 
 `cluster.json` can no longer be edited by hand, and grows by about 45 bytes a revision. It is parsed twice when it is read, and twice a second while it is refused. We did not measure that.

@@ -9,6 +9,6 @@ Class 1. Found by the tools tester, a model (tools/06).
 **Fix.** Nodes also tell a sequencer. A node that refuses the question, as one of 0.4.0 does, fails the check, and the message points to the operator's folder. `reseed` needs an answer from every replica that the
 bundle knows, so one with the later revision is always asked, unless all of those are outdated too.
 
-**Test.** `TestASequencersBundleCanTellThatItIsOutdated`. The earlier tests of this check all used the operator's credential.
+**Test.** `TestASequencersFolderCanTellThatItIsOutdated`. The earlier tests of this check all used the operator's credential.
 
 **Cost.** None.

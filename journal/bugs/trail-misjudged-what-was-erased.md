@@ -17,7 +17,7 @@ other branch of a fork. In the other direction, a key that was saved within a mi
 **Argument.** A log's timestamps never fall. So on the erasure's own branch, whatever is older than that head has a covered position, and whatever has a covered position is no younger:
 the rule is exactly the position, whatever any clock says. On another branch the times decide. Slack protected only an erasure that had failed, which promises nothing and is repeated at step 9, at the price of confirmed updates.
 
-**Tests.** `TestARecoveryFromABackupKeepsASealedLogsErasures`, `TestEveryOperatorsErasuresOutlastARecovery`, `TestAnErasureOnOneBranchHoldsOnTheOther`, `TestAValueSavedAfterAnErasureOutlastsARecovery`, `TestTrailsFromTheLastReleaseArePutTogether`.
+**Tests.** `TestARecoveryFromABackupKeepsASealedLogsErasures`, `TestEveryOperatorsErasuresOutlastARecovery`, `TestAnErasureOnOneBranchHoldsOnTheOther`, `TestAValueSavedAfterAnErasureOutlastsARecovery`, `TestErasureLogsFromTheLastReleaseArePutTogether`.
 
 **Cost.** Two more calls in each log, for each `erase`. The entry gains an optional field and keeps its version. Release 0.4.0 cannot match new entries, for want of their key.
 

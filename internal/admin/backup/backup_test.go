@@ -78,7 +78,7 @@ func (r *rig) add(accounts int) {
 
 func (r *rig) erase(label string) error {
 	r.want[label] = ""
-	_, _, err := r.cluster.Trail(r.operator).Erase(r.Context(), [][]byte{[]byte(label)}, "", func(context.Context) error { return nil })
+	_, _, err := r.cluster.ErasureLog(r.operator).Erase(r.Context(), [][]byte{[]byte(label)}, "", func(context.Context) error { return nil })
 	return err
 }
 
@@ -251,7 +251,7 @@ func followAMove(t *testing.T, place Place) {
 	if _, err := os.Stat(filepath.Join(r.cluster.Dir, RehearsalDir)); err == nil {
 		t.Error("the throwaway log is still there")
 	}
-	if bases, err := r.cluster.Trail(r.operator).ReadBases(ctx); err != nil || len(bases) > 0 {
+	if bases, err := r.cluster.ErasureLog(r.operator).ReadBases(ctx); err != nil || len(bases) > 0 {
 		t.Errorf("the live cluster has heard of the rehearsal: %v, %v", bases, err)
 	}
 	r.add(1) // the live log is still open

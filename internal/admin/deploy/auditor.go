@@ -58,7 +58,7 @@ func MakeAuditorKey(dir string, suite kt.Suite, o Options) (string, error) {
 	return hex.EncodeToString(kt.NewSigningKey(suite, key.Seed).Public()), os.MkdirAll(Data(dir), 0o700)
 }
 
-// AppointAuditors makes a key in the bundle of each auditor in a spec, and names it there.
+// AppointAuditors makes a key in the folder of each auditor in a spec, and names it there.
 // Only test clusters use it, since their operator is their auditor too. The first log gets a closing auditor.
 func AppointAuditors(dir string, spec *Spec, o Options) (err error) {
 	for i, l := range spec.Logs {
@@ -67,7 +67,7 @@ func AppointAuditors(dir string, spec *Spec, o Options) (err error) {
 			key = &l.ClosingAuditorKey
 		}
 		if l.Auditor != nil && err == nil {
-			*key, err = MakeAuditorKey(Bundle(dir, l.Auditor.Name), l.withDefaults().Suite, o)
+			*key, err = MakeAuditorKey(NodeFolder(dir, l.Auditor.Name), l.withDefaults().Suite, o)
 		}
 	}
 	return err

@@ -61,7 +61,7 @@ func TestAppsAreToldOfBothKindsOfAuditor(t *testing.T) {
 	if len(o.Auditors) != 1 || hex.EncodeToString(o.Auditors[0]) != auditing || hex.EncodeToString(o.ClosingAuditors[o.Configuration.Hash()]) != closing {
 		t.Errorf("the app trusts %x and %x", o.Auditors, o.ClosingAuditors)
 	}
-	if held := open(t, Bundle(dir, "other")).Keys(); held != (LogKeys{}) {
+	if held := open(t, NodeFolder(dir, "other")).Keys(); held != (LogKeys{}) {
 		t.Error("the auditor's bundle holds a key of the log")
 	}
 }

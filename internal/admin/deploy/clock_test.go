@@ -13,7 +13,7 @@ import (
 // The operator's clock is a month fast when the certificates are renewed. The servers refuse them, so a sequencer must too.
 func TestARunningSequencerRefusesACertificateFromTheFuture(t *testing.T) {
 	dir, later := deployed(t), time.Now().AddDate(0, 1, 0)
-	f := open(t, Bundle(dir, "seq"))
+	f := open(t, NodeFolder(dir, "seq"))
 	authority := must(pki.ParseAuthority([]byte(must(readSecrets(dir)).Authority.trusted()[0])))
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(later))

@@ -13,7 +13,7 @@ import (
 )
 
 // Init is like Prepare, but also creates each new log. It does so before the log's keys reach any
-// bundle, so a key that may have signed anything never gets a second, empty log.
+// node folder, so a key that may have signed anything never gets a second, empty log.
 func Init(dir string, spec *Spec, o Options) error {
 	o.create = true
 	return Prepare(dir, spec, o)
@@ -46,7 +46,7 @@ func (d *deployment) refuseUnwitnessed(before *layout.Cluster) error {
 // refuseUsedFolders keeps a log whose keys are new out of a folder that holds another.
 func (d *deployment) refuseUsedFolders(log *layout.Log) error {
 	for _, n := range log.Sequencers {
-		data := Data(Bundle(d.dir, n.Name))
+		data := Data(NodeFolder(d.dir, n.Name))
 		if _, err := sequencer.Check(host.Dir(data)); !errors.Is(err, sequencer.ErrNoLog) {
 			return fmt.Errorf("%s already holds a log, and %s has no keys for log %q: %s", data, d.dir, log.Name, restoreAdvice)
 		}
@@ -65,10 +65,10 @@ func (d *deployment) refuseEmptyReturn(before *layout.Cluster) error {
 		}
 		exists, unused := false, ""
 		for _, n := range log.Sequencers {
-			data := Data(Bundle(d.dir, n.Name))
+			data := Data(NodeFolder(d.dir, n.Name))
 			if held, err := sequencer.Check(host.Dir(data)); err == nil && held.Size > 0 || listening(n.Address) == n.Identity {
 				exists = true
-			} else if err == nil { // where the nodes run elsewhere, a bundle keeps the empty log that it was made with
+			} else if err == nil { // where the nodes run elsewhere, a node folder keeps the empty log that it was made with
 				unused = data
 			}
 		}
@@ -103,19 +103,19 @@ func (d *deployment) createLogs() error {
 	return d.saveSecrets()
 }
 
-// dropEmptyLogs takes the empty log out of removed sequencers' bundles, from which an ended log could be started afresh.
+// dropEmptyLogs takes the empty log out of removed sequencers' folders, from which an ended log could be started afresh.
 // Only what [create] wrote and no node has added to is removed, so nothing is lost.
 func (d *deployment) dropEmptyLogs() error {
-	bundles, err := Bundles(d.dir)
+	nodeDirs, err := NodeFolders(d.dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	nodes := byName(d.manifest.Layout)
-	for _, name := range bundles {
+	for _, name := range nodeDirs {
 		if nodes[name] != nil {
 			continue
 		}
-		disk := host.Dir(Data(Bundle(d.dir, name)))
+		disk := host.Dir(Data(NodeFolder(d.dir, name)))
 		if held, err := sequencer.Check(disk); err == nil && held == (sequencer.Summary{Term: 1}) {
 			if err := sequencer.Wipe(disk); err != nil {
 				return err
@@ -125,7 +125,7 @@ func (d *deployment) dropEmptyLogs() error {
 	return nil
 }
 
-// Create puts an empty log in the bundle of each of its sequencers that has one under dir.
+// Create puts an empty log in the folder of each of its sequencers that has one under dir.
 func Create(dir, log string) error {
 	var m manifest
 	if err := load(filepath.Join(dir, manifestFile), &m); err != nil {
@@ -136,7 +136,7 @@ func Create(dir, log string) error {
 		return errNoLog(dir, log)
 	}
 	for _, n := range l.Sequencers {
-		if Exists(Bundle(dir, n.Name)) {
+		if Exists(NodeFolder(dir, n.Name)) {
 			if err := create(dir, l, n); err != nil {
 				return err
 			}
@@ -146,14 +146,14 @@ func Create(dir, log string) error {
 }
 
 func create(dir string, log *layout.Log, n *layout.Node) error {
-	data := Data(Bundle(dir, n.Name))
+	data := Data(NodeFolder(dir, n.Name))
 	if err := os.MkdirAll(data, 0o700); err != nil {
 		return err
 	}
 	if err := sequencer.Init(host.Dir(data), sequencer.Genesis{Log: log}); err != nil {
 		return fmt.Errorf("creating log %q for %s: %w", log.Name, n.Name, err)
 	}
-	return errors.Join(Flush(Bundle(dir, n.Name)), Flush(dir)) // the folders that lead to it are new too
+	return errors.Join(Flush(NodeFolder(dir, n.Name)), Flush(dir)) // the folders that lead to it are new too
 }
 
 func errNoLog(dir, log string) error { return fmt.Errorf("%s has no log called %q", dir, log) }

@@ -13,11 +13,11 @@ import (
 	"keyferry.example/keyferry/internal/sequencer/wal"
 )
 
-func TestARemovedSequencersBundleCannotStartItsLogAfresh(t *testing.T) {
+func TestARemovedSequencersFolderCannotStartItsLogAfresh(t *testing.T) {
 	const one, three = `sequencers = [{ name = "seq", address = "s:1" }]`,
 		`sequencers = [{ name = "unused", address = "s:1" }, { name = "used", address = "s:2" }, { name = "damaged", address = "s:3" }]`
 	dir := deployed(t, `"b:2"`, `"b:2"`+successor, one, three)
-	data := func(node string) host.Disk { return host.Dir(Data(Bundle(dir, node))) }
+	data := func(node string) host.Disk { return host.Dir(Data(NodeFolder(dir, node))) }
 	w := wal.NewWriter(data("used"))
 	must(0, w.SetTerm(2))
 	w.Close()
@@ -48,12 +48,12 @@ func TestAnEarlierClusterFileGivesAnEndedLogNoEmptyStart(t *testing.T) {
 	}
 	earlier := with(fmt.Sprintf("sequencers = [%s, %s, %s]", nodes...))
 	dir := deployed(t, earlier...)
-	survivor := open(t, copied(t, Bundle(dir, "seq-0")))
-	first := copied(t, Data(Bundle(dir, "seq-0")))
+	survivor := open(t, copied(t, NodeFolder(dir, "seq-0")))
+	first := copied(t, Data(NodeFolder(dir, "seq-0")))
 	must(0, initText(dir, Options{}, with("sealed = true")...))
 	wantError(t, initText(dir, Options{}, earlier...), "none of its sequencers runs")
 	for i := range 3 { // as an earlier release left them
-		must(0, os.CopyFS(Data(Bundle(dir, fmt.Sprint("seq-", i))), os.DirFS(first)))
+		must(0, os.CopyFS(Data(NodeFolder(dir, fmt.Sprint("seq-", i))), os.DirFS(first)))
 	}
 	before := files(dir)
 
@@ -63,7 +63,7 @@ func TestAnEarlierClusterFileGivesAnEndedLogNoEmptyStart(t *testing.T) {
 	if !maps.Equal(files(dir), before) {
 		t.Error("a refusal changed the folder")
 	}
-	must(0, os.RemoveAll(Data(Bundle(dir, "seq-1"))))
-	must(0, os.RemoveAll(Data(Bundle(dir, "seq-2"))))
+	must(0, os.RemoveAll(Data(NodeFolder(dir, "seq-1"))))
+	must(0, os.RemoveAll(Data(NodeFolder(dir, "seq-2"))))
 	must(0, initText(dir, Options{}, earlier...))
 }

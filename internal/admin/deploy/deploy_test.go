@@ -160,8 +160,8 @@ func TestUnsafeChangesWriteNothing(t *testing.T) {
 
 func TestAddingALogChangesNoKeyAndCreatesOnlyThatLog(t *testing.T) {
 	dir := deployed(t)
-	bundle := open(t, Bundle(dir, "a-1"))
-	os.RemoveAll(Data(Bundle(dir, "seq")))
+	nodeDir := open(t, NodeFolder(dir, "a-1"))
+	os.RemoveAll(Data(NodeFolder(dir, "seq")))
 	before := files(dir)
 	if err := initText(dir, Options{}, `"b:2"`, `"b:2"`+successor); err != nil {
 		t.Fatal(err)
@@ -175,8 +175,8 @@ func TestAddingALogChangesNoKeyAndCreatesOnlyThatLog(t *testing.T) {
 	if after["nodes/seq/data/snapshot"] != "" || after["nodes/new-seq/data/snapshot"] == "" {
 		t.Error("a log must be created with its keys, and only then")
 	}
-	if !must(bundle.Reload()) || bundle.Layout().Log("new").Predecessor != "old" || must(bundle.Reload()) {
-		t.Error("the bundle did not take the change up exactly once")
+	if !must(nodeDir.Reload()) || nodeDir.Layout().Log("new").Predecessor != "old" || must(nodeDir.Reload()) {
+		t.Error("the node folder did not take the change up exactly once")
 	}
 }
 
@@ -212,16 +212,16 @@ func TestEachKeyIsOnlyWhereItIsNeeded(t *testing.T) {
 
 func TestReloadKeepsTheLastGoodReading(t *testing.T) {
 	dir := deployed(t)
-	bundle := Bundle(dir, "a-1")
-	past := files(bundle)
+	nodeDir := NodeFolder(dir, "a-1")
+	past := files(nodeDir)
 	if err := asking.RenewCertificates(dir); err != nil {
 		t.Fatal(err)
 	}
-	f, good := open(t, bundle), files(bundle)
+	f, good := open(t, nodeDir), files(nodeDir)
 	for want, wrong := range map[string]map[string]string{
 		"is older than":   past,
-		"another node":    files(Bundle(dir, "b-1")),
-		"unknown":         {identityFile: files(Bundle(deployed(t), "a-1"))[identityFile]},
+		"another node":    files(NodeFolder(dir, "b-1")),
+		"unknown":         {identityFile: files(NodeFolder(deployed(t), "a-1"))[identityFile]},
 		"end of JSON":     {manifestFile: good[manifestFile][:100]},
 		"program reads":   {manifestFile: strings.Replace(good[manifestFile], "cluster 1", "cluster 4", 1)},
 		"it lists no log": {manifestFile: `{"format": "keyferry cluster 1"}`},
@@ -231,7 +231,7 @@ func TestReloadKeepsTheLastGoodReading(t *testing.T) {
 			if !replaced {
 				content = good[path]
 			}
-			durable.Save(filepath.Join(bundle, path), []byte(content))
+			durable.Save(filepath.Join(nodeDir, path), []byte(content))
 		}
 		f.stamp = "" // the file system's clock is too coarse for changes this quick
 		_, err := f.Reload()
@@ -243,7 +243,7 @@ func TestReloadKeepsTheLastGoodReading(t *testing.T) {
 
 func TestANodeRefusesTwoSafeChangesAsOne(t *testing.T) {
 	dir := deployed(t)
-	node, operator := open(t, Bundle(dir, "seq")), open(t, dir)
+	node, operator := open(t, NodeFolder(dir, "seq")), open(t, dir)
 	if err := errors.Join(initText(dir, Options{}, `"a-2"`, `"a-3"`), initText(dir, Options{}, `"a-2"`, `"a-3"`, `"b-1"`, `"b-2"`)); err != nil {
 		t.Fatal(err)
 	}
@@ -268,10 +268,10 @@ func TestMachinesWithOneSeedAgree(t *testing.T) {
 	var folders []*Folder
 	for _, name := range []string{"a-1", "b-1"} {
 		dir := t.TempDir()
-		if err := initText(dir, Options{Seed: []byte("seed"), Only: func(n string) bool { return n == name }}); err != nil || Exists(Bundle(dir, "seq")) {
+		if err := initText(dir, Options{Seed: []byte("seed"), Only: func(n string) bool { return n == name }}); err != nil || Exists(NodeFolder(dir, "seq")) {
 			t.Fatal(err)
 		}
-		folders = append(folders, open(t, dir), open(t, Bundle(dir, name)))
+		folders = append(folders, open(t, dir), open(t, NodeFolder(dir, name)))
 	}
 	operator, far := folders[0], folders[3]
 	must(operator.Credentials().Certificate.Leaf.Verify(x509.VerifyOptions{Roots: far.Credentials().Roots()}))

@@ -43,7 +43,7 @@ func readList(t *testing.T, shipped []byte, dir string) *x509.CertPool {
 
 func TestAnOldAppStopsTrustingADroppedAuthority(t *testing.T) {
 	dir, stolen := deployed(t, "[[log]]", withArchive), filepath.Join(t.TempDir(), "a-1")
-	must(0, os.CopyFS(stolen, os.DirFS(Bundle(dir, "a-1"))))
+	must(0, os.CopyFS(stolen, os.DirFS(NodeFolder(dir, "a-1"))))
 	shipped := must(os.ReadFile(filepath.Join(dir, PublicFile)))
 	var sleepers []*x509.CertPool
 	for i := range 6 {
@@ -54,7 +54,7 @@ func TestAnOldAppStopsTrustingADroppedAuthority(t *testing.T) {
 		}
 		sleepers = append(sleepers, roots)
 		for j, roots := range sleepers {
-			if err := accepts(roots, Bundle(dir, "a-1")); err != nil {
+			if err := accepts(roots, NodeFolder(dir, "a-1")); err != nil {
 				t.Fatalf("after step %d, a phone that last read the list at step %d: %v", i, j, err)
 			}
 		}
@@ -128,10 +128,10 @@ func TestAThiefOfTheSecretsCannotRedirectPhonesForGood(t *testing.T) {
 					}
 				}
 			})
-			if err := accepts(b.Roots, Bundle(dir, "a-1")); err != nil {
+			if err := accepts(b.Roots, NodeFolder(dir, "a-1")); err != nil {
 				t.Errorf("%s: the directory's own server: %v", suite, err)
 			}
-			return network.toThief.Load(), accepts(b.Roots, Bundle(stolen, "a-1")) == nil
+			return network.toThief.Load(), accepts(b.Roots, NodeFolder(stolen, "a-1")) == nil
 		}
 		if redirected, trusts := use(shipped, stolen); !redirected || !trusts {
 			t.Fatalf("%s: the thief's list has no effect even before the notice", suite)

@@ -45,8 +45,8 @@ func (f *Folder) checkKeepers(ask func(keeper string) (*Usage, error)) error {
 	return err
 }
 
-// Trail returns the record of erasures, as an operator reaches it from this folder.
-func (f *Folder) Trail(o operator.Operator) *erasurelog.Log { return f.erasures().Open(o) }
+// ErasureLog returns the record of erasures, as an operator reaches it from this folder.
+func (f *Folder) ErasureLog(o operator.Operator) *erasurelog.Log { return f.erasures().Open(o) }
 
 func (f *Folder) erasures() *erasurelog.Folder {
 	key := func() ([]byte, error) {

@@ -14,7 +14,7 @@ import (
 	"keyferry.example/keyferry/internal/platform/wire/textfile"
 )
 
-// The files of a deployment. Those under config/ are in every bundle too.
+// The files of a deployment. Those under config/ are in every node folder too.
 const (
 	configDir       = "config"
 	manifestFile    = "config/cluster.json"
@@ -35,12 +35,12 @@ const (
 // limitedFolders has the role of each folder whose credential may do less than the operator's. The folder's name is the credential's.
 var limitedFolders = map[string]layout.Role{ViewerDir: layout.Viewer, PublisherDir: layout.Publisher}
 
-// Bundle returns the folder that the named node runs from.
-func Bundle(dir, node string) string { return filepath.Join(dir, "nodes", node) }
+// NodeFolder returns the folder that the named node runs from.
+func NodeFolder(dir, node string) string { return filepath.Join(dir, "nodes", node) }
 
-// Bundles returns the names of the nodes that have a bundle under dir, removed ones included.
-func Bundles(dir string) ([]string, error) {
-	entries, err := os.ReadDir(Bundle(dir, ""))
+// NodeFolders returns the names of the nodes that have a node folder under dir, removed ones included.
+func NodeFolders(dir string) ([]string, error) {
+	entries, err := os.ReadDir(NodeFolder(dir, ""))
 	names := make([]string, 0, len(entries))
 	for _, entry := range entries {
 		if entry.IsDir() {
@@ -50,10 +50,10 @@ func Bundles(dir string) ([]string, error) {
 	return names, err
 }
 
-// Data returns the folder in which a bundle's node keeps its state.
-func Data(bundle string) string { return filepath.Join(bundle, "data") }
+// Data returns the folder in which a node keeps its state.
+func Data(nodeDir string) string { return filepath.Join(nodeDir, "data") }
 
-// Exists reports whether dir is an operator's folder or a bundle.
+// Exists reports whether dir is an operator's folder or a node folder.
 func Exists(dir string) bool {
 	_, err := os.Stat(filepath.Join(dir, manifestFile))
 	return err == nil
@@ -132,7 +132,7 @@ func loadIfThere(path string, d document) error {
 }
 
 // Flush makes a folder's files, and its own name, survive a loss of power. It skips subfolders.
-// Bundles arrive by cp or rsync, which sync nothing, so a node does this before it relies on them.
+// NodeFolders arrive by cp or rsync, which sync nothing, so a node does this before it relies on them.
 func Flush(dir string) error {
 	entries, err := os.ReadDir(dir)
 	if err != nil {

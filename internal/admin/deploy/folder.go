@@ -19,7 +19,7 @@ import (
 	"keyferry.example/keyferry/internal/transport/token"
 )
 
-// Folder is an operator's folder or a node's bundle. It is safe for concurrent use.
+// Folder is an operator's folder or a node's folder. It is safe for concurrent use.
 type Folder struct {
 	Dir string
 
@@ -164,9 +164,9 @@ func (f *Folder) Credentials() *pki.Credentials { return f.config.Load().credent
 // WebCertificate returns the certificate that a node shows to phones.
 func (f *Folder) WebCertificate() *tls.Certificate { return f.config.Load().web }
 
-// CheckWebFile says why phones would refuse the config/web.pem of a node's bundle. It is nil if there is no such file.
-func CheckWebFile(bundle string) error {
-	path := filepath.Join(bundle, webFile)
+// CheckWebFile says why phones would refuse the config/web.pem of a node's folder. It is nil if there is no such file.
+func CheckWebFile(nodeDir string) error {
+	path := filepath.Join(nodeDir, webFile)
 	certificate, err := tls.LoadX509KeyPair(path, path)
 	if err == nil {
 		err = pki.CheckDates(&certificate)
@@ -199,7 +199,7 @@ func (f *Folder) Minter() *token.Minter {
 func (f *Folder) OperatorKey() (ed25519.PrivateKey, error) {
 	seed := f.config.Load().keys.Operator
 	if seed == (Secret{}) {
-		return nil, fmt.Errorf("%s is a node's bundle or a viewer's, not the operator's folder", f.Dir)
+		return nil, fmt.Errorf("%s is a node's folder or a viewer's, not the operator's folder", f.Dir)
 	}
 	return ed25519.NewKeyFromSeed(seed[:]), nil
 }
@@ -226,7 +226,7 @@ func ContainerLimit(role layout.Role, memory int64) int64 {
 	return memory
 }
 
-// FitMemory gives a bundle's node the memory that fits a container's limit, whatever the cluster file says.
+// FitMemory gives a node the memory that fits a container's limit, whatever the cluster file says.
 func (f *Folder) FitMemory(limit int64) error {
 	role := f.Credentials().Identity.Role
 	if least := ContainerLimit(role, minMemory); limit < least {

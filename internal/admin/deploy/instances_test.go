@@ -30,36 +30,36 @@ replicas = [{ name = "d-1", address = "d:1", public = "d:2" }]`
 	if text := files(dir)[manifestFile]; !strings.Contains(text, "keyferry cluster 3") {
 		t.Errorf("a node of 0.6.1 would accept %s", text)
 	}
-	if urls := start(t, Bundle(dir, "d-1")).Layout().Logs[0].PhoneURLs(); len(urls) != 1 || urls[0] != "https://d:2" {
+	if urls := start(t, NodeFolder(dir, "d-1")).Layout().Logs[0].PhoneURLs(); len(urls) != 1 || urls[0] != "https://d:2" {
 		t.Errorf("phones are sent to %v", urls)
 	}
 }
 
 func TestASharedServerTakesUpANewLogOnlyWithItsKeys(t *testing.T) {
-	dir, bundle := deployed(t, sharing...), t.TempDir()
-	first := files(Bundle(dir, "lookup-1"))
-	deliver(first, bundle)
-	server := start(t, bundle)
+	dir, nodeDir := deployed(t, sharing...), t.TempDir()
+	first := files(NodeFolder(dir, "lookup-1"))
+	deliver(first, nodeDir)
+	server := start(t, nodeDir)
 	must(0, initText(dir, Options{}, growing...))
-	second := files(Bundle(dir, "lookup-1"))
+	second := files(NodeFolder(dir, "lookup-1"))
 	for _, log := range []string{"old", "new"} {
 		if strings.Contains(second[keysFile], string(must(must(ReadKeys(t.Context(), dir, log)).Signing.MarshalText()))) {
-			t.Errorf("the bundle has the %s log's signing key", log)
+			t.Errorf("the node folder has the %s log's signing key", log)
 		}
 	}
 
-	deliver(second, bundle, manifestFile)
+	deliver(second, nodeDir, manifestFile)
 	if _, err := server.Reload(); err == nil || server.Revision() != 1 {
 		t.Fatalf("without the keys, it went to revision %d (%v)", server.Revision(), err)
 	}
-	deliver(second, bundle)
+	deliver(second, nodeDir)
 	must(server.Reload())
 	if keys, _, err := server.OpenInstance("new"); err != nil || keys.VRF != must(ReadKeys(t.Context(), dir, "new")).VRF {
 		t.Fatalf("with them, it has the wrong keys (%v)", err)
 	}
 
-	deliver(first, bundle, keysFile)
-	restarted := start(t, bundle)
+	deliver(first, nodeDir, keysFile)
+	restarted := start(t, nodeDir)
 	_, _, errOld := restarted.OpenInstance("old")
 	if _, _, errNew := restarted.OpenInstance("new"); errOld != nil || errNew == nil || !strings.Contains(restarted.Trouble(), keysFile) {
 		t.Errorf("restarted without one log's keys, it got %v and %v, and reports %q", errOld, errNew, restarted.Trouble())

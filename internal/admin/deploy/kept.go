@@ -23,9 +23,9 @@ type kept struct {
 
 func (*kept) format() string { return "keyferry kept revision 1" }
 
-// OpenBundle is Open for the node that runs from a bundle, with its data folder. If config/ is damaged or is not
+// OpenNodeFolder is Open for the node that runs from a node folder, with its data folder. If config/ is damaged or is not
 // a step forward, the node gets the revision that it last took up, as long as its own key files fit that.
-func OpenBundle(dir, data string) (*Folder, error) {
+func OpenNodeFolder(dir, data string) (*Folder, error) {
 	given, errGiven := readConfig(dir)
 	var k kept
 	if load(filepath.Join(data, keptFile), &k) != nil { // as on a new disk

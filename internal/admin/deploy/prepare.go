@@ -21,7 +21,7 @@ import (
 // Options adjust Init and Prepare. Seed and Only are for test clusters.
 type Options struct {
 	// AskNodes has the running nodes asked whether the folder is out of date.
-	// A local cluster does without, since its nodes run from the bundles, which are always checked.
+	// A local cluster does without, since its nodes run from the node folders, which are always checked.
 	AskNodes bool
 	// AskLogs has the logs asked before a revision lets go of one. AskNodes implies it.
 	// A local cluster that is stopped does without, since its data stays where it is.
@@ -39,9 +39,9 @@ type Options struct {
 	Context context.Context
 	// Lost names sealed logs of which no copy is left, so that their cells may go although they cannot retire.
 	Lost []string
-	// Seed, if set, determines every key, so that each machine can make its own bundles.
+	// Seed, if set, determines every key, so that each machine can make its own folders.
 	Seed []byte
-	// Only, if set, selects the nodes whose bundles are written.
+	// Only, if set, selects the nodes whose folders are written.
 	Only func(node string) bool
 
 	create  bool     // see Init
@@ -52,7 +52,7 @@ func (o Options) asksLogs() bool { return o.AskNodes || o.AskLogs }
 
 func (o Options) selects(node string) bool { return o.Only == nil || o.Only(node) }
 
-// Prepare writes the keys, the operator's folder and the bundles for a spec, but creates no log.
+// Prepare writes the keys, the operator's folder and the node folders for a spec, but creates no log.
 // On a folder that it has written before, it keeps every key and refuses unsafe changes.
 func Prepare(dir string, spec *Spec, o Options) error {
 	r := newReview(spec)
@@ -136,7 +136,7 @@ func edit(dir string, o Options, change func(*deployment) error) error {
 		}
 		defer d.running.Close()
 	}
-	if err := cmp.Or(eachBundle(dir, d.refuseLater), d.refuseLaterNodes(), d.refuseOlderSecrets()); err != nil {
+	if err := cmp.Or(eachNodeFolder(dir, d.refuseLater), d.refuseLaterNodes(), d.refuseOlderSecrets()); err != nil {
 		return err
 	}
 	before := *d.manifest
@@ -172,7 +172,7 @@ func (d *deployment) read() (err error) {
 	case errors.Is(err, fs.ErrNotExist):
 		d.secrets, err = newSecrets(d.options)
 		return err
-	case err == nil && !d.secrets.inUse(): // no bundle has anything of the run that was cut short
+	case err == nil && !d.secrets.inUse(): // no node folder has anything of the run that was cut short
 		d.secrets.Revision = 0
 		return nil
 	case err == nil && (d.secrets.Revision > 1 || d.secrets.Manifest == nil):
@@ -238,7 +238,7 @@ func (d *deployment) deriveKeys(m *manifest) (err error) {
 	return err
 }
 
-// write saves the secrets first, so that no bundle ever holds a key that they lack.
+// write saves the secrets first, so that no node folder ever holds a key that they lack.
 // The operator's manifest goes last: until then, the run is known to be unfinished.
 func (d *deployment) write() error {
 	if err := d.saveSecrets(); err != nil {
@@ -254,8 +254,8 @@ func (d *deployment) write() error {
 		if !d.options.selects(n.Name) {
 			continue
 		}
-		bundle := Bundle(d.dir, n.Name)
-		if err := errors.Join(os.MkdirAll(Data(bundle), 0o700), d.writeConfig(bundle, n)); err != nil {
+		nodeDir := NodeFolder(d.dir, n.Name)
+		if err := errors.Join(os.MkdirAll(Data(nodeDir), 0o700), d.writeConfig(nodeDir, n)); err != nil {
 			return err
 		}
 	}

@@ -45,7 +45,7 @@ func accepts(roots *x509.CertPool, bundle string) error {
 func TestSleepersOutliveChangesOfTheAuthority(t *testing.T) {
 	dir := deployed(t, "[[log]]", withArchive)
 	stale := filepath.Join(t.TempDir(), "a-1")
-	if err := os.CopyFS(stale, os.DirFS(Bundle(dir, "a-1"))); err != nil {
+	if err := os.CopyFS(stale, os.DirFS(NodeFolder(dir, "a-1"))); err != nil {
 		t.Fatal(err)
 	}
 	var sleepers []*x509.CertPool
@@ -57,7 +57,7 @@ func TestSleepersOutliveChangesOfTheAuthority(t *testing.T) {
 			t.Fatal(err)
 		}
 		for j, roots := range sleepers {
-			if err := accepts(roots, Bundle(dir, "a-1")); err != nil {
+			if err := accepts(roots, NodeFolder(dir, "a-1")); err != nil {
 				t.Fatalf("after step %d, a phone from before step %d: %v", i, j/2, err)
 			}
 		}
@@ -81,7 +81,7 @@ func TestSleeperOutlivesAnAuthorityThatAllowsNoOther(t *testing.T) {
 	})
 	roots := must(bundleIn(dir)).Roots
 	for _, step := range []Step{Add, Switch, Drop} {
-		err = errors.Join(err, asking.RotateAuthority(dir, step), accepts(roots, Bundle(dir, "a-1")))
+		err = errors.Join(err, asking.RotateAuthority(dir, step), accepts(roots, NodeFolder(dir, "a-1")))
 	}
 	if err != nil {
 		t.Error(err)

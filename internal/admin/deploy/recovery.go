@@ -130,14 +130,14 @@ func (f *Folder) ChangeRecovery(edit func(*Recovery)) error {
 }
 
 // spread saves a manifest whose latest change is to its Recovery. The operator's goes first, so that no
-// bundle is ever ahead of it. A bundle that is gone, or that lacks more than this change, is left to init.
+// node folder is ever ahead of it. A node folder that is gone, or that lacks more than this change, is left to init.
 func spread(dir string, m *manifest) error {
 	folders, encoded := []string{}, encode(m)
 	for name := range limitedFolders {
 		folders = append(folders, filepath.Join(dir, name))
 	}
 	for _, n := range m.Layout.Nodes() {
-		folders = append(folders, Bundle(dir, n.Name))
+		folders = append(folders, NodeFolder(dir, n.Name))
 	}
 	err := durable.Save(filepath.Join(dir, manifestFile), encoded)
 	for _, folder := range folders {

@@ -30,9 +30,9 @@ func InitRehearsal(dir string, spec *Spec, live *Folder) error {
 	})
 }
 
-// TrailOf is Trail for a rehearsal's folder, which holds a live deployment's records. It takes only their key from that deployment.
-func (f *Folder) TrailOf(live *Folder, o operator.Operator) *erasurelog.Log {
+// ErasureLogOf is ErasureLog for a rehearsal's folder, which holds a live deployment's records. It takes only their key from that deployment.
+func (f *Folder) ErasureLogOf(live *Folder, o operator.Operator) *erasurelog.Log {
 	keyed := &Folder{Dir: f.Dir}
 	keyed.config.Store(&config{manifest: f.config.Load().manifest, keys: heldKeys{Operator: live.config.Load().keys.Operator}})
-	return keyed.Trail(o)
+	return keyed.ErasureLog(o)
 }

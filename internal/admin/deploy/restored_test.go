@@ -47,7 +47,7 @@ func TestAFolderWithNoCertificateOfItsOwnStillAsksTheNodes(t *testing.T) {
 	deliver(files(dir), onlySecrets, secretsFile) // as a first init leaves it, if it is cut short
 	os.Remove(filepath.Join(noCertificate, identityFile))
 	rotated(t, dir, asking.RotateTokenKey, Add)
-	serveVitals(t, open(t, Bundle(dir, "a-1")), replica)
+	serveVitals(t, open(t, NodeFolder(dir, "a-1")), replica)
 	replica.opened.Store(true)
 	for _, restored := range []string{onlySecrets, noCertificate} {
 		wantError(t, initText(restored, Options{AskNodes: true}, small, text), "the running node a-1 has revision 2")
@@ -106,7 +106,7 @@ func TestANodeRefusesOtherKeysEvenInARevisionThatComesFromItsOwn(t *testing.T) {
 	if err := errors.Join(initText(dir, Options{}, addSuccessor...), initText(rival, Options{}, addSuccessor...)); err != nil {
 		t.Fatal(err)
 	}
-	f := start(t, Bundle(dir, "a-1"))
+	f := start(t, NodeFolder(dir, "a-1"))
 	next := f.config.Load().manifest
 	next.Layout = open(t, rival).Layout()
 	next.advance(next.Revision + 1)

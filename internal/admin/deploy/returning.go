@@ -35,7 +35,7 @@ func (d *deployment) refuseEndedReturn(before *layout.Cluster) error {
 }
 
 // noteMissedErasures records the erasures that a log missed, when it gets replicas again. An erasure leaves a note for a log that has none,
-// but those of release 0.4.0 did not, and only the trail shows that they passed it over.
+// but those of release 0.4.0 did not, and only the erasure log shows that they passed it over.
 func (d *deployment) noteMissedErasures(before *layout.Cluster) error {
 	if !d.asksLogs() {
 		return nil

@@ -17,19 +17,19 @@ import (
 	"keyferry.example/keyferry/internal/platform/durable"
 )
 
-// start opens a bundle as its node does.
-func start(t *testing.T, bundle string) *Folder {
+// start opens a node folder as its node does.
+func start(t *testing.T, nodeDir string) *Folder {
 	t.Helper()
-	f, err := OpenBundle(bundle, Data(bundle))
+	f, err := OpenNodeFolder(nodeDir, Data(nodeDir))
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(f.Close)
-	_ = f.KeepIn(Data(bundle)) // as Trouble shows
+	_ = f.KeepIn(Data(nodeDir)) // as Trouble shows
 	return f
 }
 
-// deliver puts some files of one bundle's config/ in another, or all of them.
+// deliver puts some files of one node folder's config/ in another, or all of them.
 func deliver(from map[string]string, to string, paths ...string) {
 	for path, content := range from {
 		if slices.Contains(paths, path) || paths == nil && filepath.Dir(path) == configDir {
@@ -48,7 +48,7 @@ func rotated(t *testing.T, dir string, rotate func(string, Step) error, steps ..
 }
 
 func TestNoFlippedBitChangesWhatANodeRunsOn(t *testing.T) {
-	held := files(Bundle(deployed(t), "a-1"))
+	held := files(NodeFolder(deployed(t), "a-1"))
 	for path, fresh := range map[string]func() document{manifestFile: func() document { return new(manifest) }, keysFile: func() document { return new(heldKeys) }} {
 		sound := fresh()
 		if err := decode([]byte(held[path]), sound); err != nil {
@@ -81,18 +81,18 @@ func keepOnly(fields map[string]json.RawMessage, keys ...string) {
 	maps.DeleteFunc(fields, func(key string, _ json.RawMessage) bool { return !slices.Contains(keys, key) })
 }
 
-func TestABundleWithNoDigestOpensAndIsFollowed(t *testing.T) {
+func TestANodeFolderWithNoDigestOpensAndIsFollowed(t *testing.T) {
 	dir := deployed(t)
-	bundle := Bundle(dir, "a-1")
+	nodeDir := NodeFolder(dir, "a-1")
 	earlier := asLastRelease(files(dir)[manifestFile])
 	durable.Save(filepath.Join(dir, manifestFile), earlier)
-	durable.Save(filepath.Join(bundle, manifestFile), bytes.Replace(earlier, []byte(`"end":256`), []byte(`"end":254`), 1))
-	_, err := Open(bundle)
+	durable.Save(filepath.Join(nodeDir, manifestFile), bytes.Replace(earlier, []byte(`"end":256`), []byte(`"end":254`), 1))
+	_, err := Open(nodeDir)
 	wantError(t, err, "not its share")
 
-	durable.Save(filepath.Join(bundle, manifestFile), earlier)
-	f := start(t, bundle)
-	durable.Save(filepath.Join(bundle, manifestFile), bytes.Replace(earlier, []byte(`"period":1`), []byte(`"period":31`), 1))
+	durable.Save(filepath.Join(nodeDir, manifestFile), earlier)
+	f := start(t, nodeDir)
+	durable.Save(filepath.Join(nodeDir, manifestFile), bytes.Replace(earlier, []byte(`"period":1`), []byte(`"period":31`), 1))
 	_, err = f.Reload()
 	wantError(t, err, "another revision 1")
 	if err := initText(dir, Options{}); err != nil || !must(f.Reload()) || f.Revision() != 2 {
@@ -104,18 +104,18 @@ func TestAnInitOfTheLastReleaseThatChangesNothingIsNoFork(t *testing.T) {
 	dir := deployed(t)
 	must(0, initText(dir, Options{}, `"b:2"`, `"b:3"`)) // so that the manifest has each of this release's fields
 	rotated(t, dir, asking.RotateTokenKey, Add)
-	bundle, away := copied(t, Bundle(dir, "a-1")), copied(t, Bundle(dir, "seq"))
-	node := start(t, bundle)
+	nodeDir, away := copied(t, NodeFolder(dir, "a-1")), copied(t, NodeFolder(dir, "seq"))
+	node := start(t, nodeDir)
 	start(t, away)
 	running := &Usage{Revision: node.Revision(), Digest: node.Digest(), Bare: node.BareDigest()}
 	rewritten := asLastRelease(files(dir)[manifestFile])
 	durable.Save(filepath.Join(dir, manifestFile), rewritten)
-	durable.Save(filepath.Join(bundle, manifestFile), rewritten)
-	if err := open(t, dir).CheckNode("a-1", running); err != nil || start(t, bundle).Trouble() != "" {
-		t.Errorf("the folder gave %v, and the node %q", err, start(t, bundle).Trouble())
+	durable.Save(filepath.Join(nodeDir, manifestFile), rewritten)
+	if err := open(t, dir).CheckNode("a-1", running); err != nil || start(t, nodeDir).Trouble() != "" {
+		t.Errorf("the folder gave %v, and the node %q", err, start(t, nodeDir).Trouble())
 	}
 	rotated(t, dir, asking.RotateTokenKey, Switch, Drop)
-	deliver(files(Bundle(dir, "seq")), away)
+	deliver(files(NodeFolder(dir, "seq")), away)
 	if err, f := open(t, dir).CheckNode("a-1", running), start(t, away); err != nil || f.Revision() != 5 {
 		t.Errorf("after a change the folder gave %v, and a node that saw only that is at revision %d: %s", err, f.Revision(), f.Trouble())
 	}
@@ -127,17 +127,17 @@ func TestNodesThatWereGivenTheLastReleasesCopyFollowTheFolderThatWasNot(t *testi
 	if err != nil {
 		t.Fatal(err)
 	}
-	bundle := copied(t, Bundle(dir, "a-1"))
-	start(t, bundle)
-	durable.Save(filepath.Join(bundle, manifestFile), asLastRelease(files(dir)[manifestFile]))
-	node := start(t, bundle)
+	nodeDir := copied(t, NodeFolder(dir, "a-1"))
+	start(t, nodeDir)
+	durable.Save(filepath.Join(nodeDir, manifestFile), asLastRelease(files(dir)[manifestFile]))
+	node := start(t, nodeDir)
 	running := &Usage{Revision: node.Revision(), Digest: node.Digest(), Bare: node.BareDigest()}
 	if err := open(t, dir).CheckNode("a-1", running); err != nil || node.Trouble() != "" {
 		t.Errorf("the folder gave %v, and the node %q", err, node.Trouble())
 	}
 	rotated(t, dir, asking.RotateTokenKey, Add)
-	deliver(files(Bundle(dir, "a-1")), bundle)
-	if err, f := open(t, dir).CheckNode("a-1", running), start(t, bundle); err != nil || f.Revision() != 3 {
+	deliver(files(NodeFolder(dir, "a-1")), nodeDir)
+	if err, f := open(t, dir).CheckNode("a-1", running), start(t, nodeDir); err != nil || f.Revision() != 3 {
 		t.Errorf("after a change the folder gave %v, and the node is at revision %d: %s", err, f.Revision(), f.Trouble())
 	}
 }
@@ -146,7 +146,7 @@ func TestTwoFoldersThatEachAddAnAuthorityAreToldApart(t *testing.T) {
 	dir := deployed(t)
 	colleague := copied(t, dir)
 	rotated(t, dir, asking.RotateAuthority, Add)
-	node := start(t, Bundle(dir, "a-1"))
+	node := start(t, NodeFolder(dir, "a-1"))
 	running := &Usage{Revision: node.Revision(), Digest: node.Digest(), Bare: node.BareDigest()}
 	for _, step := range []Step{Add, Switch} {
 		rotated(t, colleague, onWord.RotateAuthority, step)
@@ -188,45 +188,45 @@ func TestALogGainsNoMoreMoversThanPartitions(t *testing.T) {
 
 func TestANodeNeverStartsFromAnEarlierRevision(t *testing.T) {
 	dir := deployed(t)
-	bundle := Bundle(dir, "a-1")
-	first, f := files(bundle), start(t, bundle)
+	nodeDir := NodeFolder(dir, "a-1")
+	first, f := files(nodeDir), start(t, nodeDir)
 	rotated(t, dir, asking.RotateTokenKey, Add, Switch, Drop)
 	must(f.Reload())
-	good, trusted := files(bundle), f.TokenPolicy().Keys.Keys[0].ID
+	good, trusted := files(nodeDir), f.TokenPolicy().Keys.Keys[0].ID
 	for want, wrong := range map[string]map[string]string{
 		"is older than": first,
 		"end of JSON":   {manifestFile: good[manifestFile][:500]},
 		"its digest":    {manifestFile: strings.Replace(good[manifestFile], `"revision": 4`, `"revision": 5`, 1)},
 	} {
-		deliver(wrong, bundle)
-		f := start(t, bundle)
+		deliver(wrong, nodeDir)
+		f := start(t, nodeDir)
 		if keys := f.TokenPolicy().Keys.Keys; f.Revision() != 4 || len(keys) != 1 || keys[0].ID != trusted || !strings.Contains(f.Trouble(), want) {
 			t.Errorf("%s: it started at revision %d, with the trouble %q", want, f.Revision(), f.Trouble())
 		}
-		deliver(good, bundle)
+		deliver(good, nodeDir)
 		if must(f.Reload()); f.Trouble() != "" {
 			t.Errorf("%s: with sound files it still says %q", want, f.Trouble())
 		}
 	}
 
 	rotated(t, dir, asking.RotateAuthority, Add, Switch, Drop)
-	start(t, bundle)
-	deliver(first, bundle)
-	_, err := OpenBundle(bundle, Data(bundle))
+	start(t, nodeDir)
+	deliver(first, nodeDir)
+	_, err := OpenNodeFolder(nodeDir, Data(nodeDir))
 	wantError(t, err, "revision 1 is older than 7")
 }
 
 func TestANodeStartsAfterMissingRevisionsAndOnAnothersData(t *testing.T) {
 	dir := deployed(t)
-	bundle, behind := Bundle(dir, "seq"), copied(t, Bundle(dir, "b-1"))
-	start(t, bundle)
+	nodeDir, behind := NodeFolder(dir, "seq"), copied(t, NodeFolder(dir, "b-1"))
+	start(t, nodeDir)
 	if err := errors.Join(initText(dir, Options{}, `"a-2"`, `"a-3"`), initText(dir, Options{}, `"a-2"`, `"a-3"`, `"b-1"`, `"b-2"`)); err != nil {
 		t.Fatal(err)
 	}
-	if f := start(t, bundle); f.Revision() != 3 || f.Trouble() != "" {
+	if f := start(t, nodeDir); f.Revision() != 3 || f.Trouble() != "" {
 		t.Errorf("it started at revision %d, with the trouble %q", f.Revision(), f.Trouble())
 	}
-	record := files(Data(bundle))[keptFile]
+	record := files(Data(nodeDir))[keptFile]
 	if regexp.MustCompile(`PRIVATE|signing`).MatchString(record) {
 		t.Errorf("a secret is in the data folder:\n%s", record)
 	}
@@ -238,12 +238,12 @@ func TestANodeStartsAfterMissingRevisionsAndOnAnothersData(t *testing.T) {
 
 func TestANodeTakesUpAStepOfARotationOnlyWhole(t *testing.T) {
 	dir := deployed(t)
-	machine := copied(t, Bundle(dir, "a-1"))
+	machine := copied(t, NodeFolder(dir, "a-1"))
 	f := start(t, machine)
 	for _, step := range []Step{Add, Switch, Drop} {
 		before := f.Revision()
 		rotated(t, dir, asking.RotateAuthority, step)
-		next, first := files(Bundle(dir, "a-1")), []string{manifestFile, identityFile}
+		next, first := files(NodeFolder(dir, "a-1")), []string{manifestFile, identityFile}
 		if step == Switch {
 			first = []string{manifestFile, authoritiesFile}
 		}
@@ -259,8 +259,8 @@ func TestANodeTakesUpAStepOfARotationOnlyWhole(t *testing.T) {
 
 func TestAFailedReloadIsTriedAgain(t *testing.T) {
 	dir := deployed(t)
-	path := filepath.Join(Bundle(dir, "a-1"), manifestFile)
-	f := start(t, Bundle(dir, "a-1"))
+	path := filepath.Join(NodeFolder(dir, "a-1"), manifestFile)
+	f := start(t, NodeFolder(dir, "a-1"))
 	rotated(t, dir, asking.RotateTokenKey, Add)
 	good, at := must(os.ReadFile(path)), must(os.Stat(path)).ModTime()
 	put := func(content []byte) { os.WriteFile(path, content, 0); os.Chtimes(path, at, at) } // as chown does, it keeps the size and the time
@@ -278,16 +278,16 @@ func TestTwoFoldersThatMakeOneRevisionAreToldApart(t *testing.T) {
 	dir := deployed(t)
 	colleague := copied(t, dir)
 	rotated(t, dir, asking.RotateTokenKey, Add)
-	bundle := copied(t, Bundle(dir, "a-1"))
-	node := start(t, bundle)
+	nodeDir := copied(t, NodeFolder(dir, "a-1"))
+	node := start(t, nodeDir)
 	running := &Usage{Revision: node.Revision(), Digest: node.Digest()}
 	for range 2 { // at the same number, and then past it
 		if err := onWord.RenewCertificates(colleague); err != nil {
 			t.Fatal(err)
 		}
 		wantError(t, open(t, colleague).CheckNode("a-1", running), "two folders have changed the cluster")
-		deliver(files(Bundle(colleague, "a-1")), bundle)
-		if f := start(t, bundle); f.Digest() != running.Digest || !strings.Contains(f.Trouble(), "another revision 2") {
+		deliver(files(NodeFolder(colleague, "a-1")), nodeDir)
+		if f := start(t, nodeDir); f.Digest() != running.Digest || !strings.Contains(f.Trouble(), "another revision 2") {
 			t.Errorf("the node took up the other folder's change, with the trouble %q", f.Trouble())
 		}
 	}
@@ -299,13 +299,13 @@ func TestTwoFoldersThatMakeOneRevisionAreToldApart(t *testing.T) {
 
 func TestKeysFromAnOldBackupAreRefusedAtAStartToo(t *testing.T) {
 	dir := deployed(t)
-	backup, bundle := copied(t, dir), Bundle(dir, "a-1")
+	backup, nodeDir := copied(t, dir), NodeFolder(dir, "a-1")
 	if err := errors.Join(initText(dir, Options{}, addSuccessor...), initText(backup, Options{}, addSuccessor...)); err != nil {
 		t.Fatal(err)
 	}
-	running := start(t, bundle).Layout().Log("new").ID()
-	deliver(files(Bundle(backup, "a-1")), bundle)
-	if f := start(t, bundle); f.Layout().Log("new").ID() != running || !strings.Contains(f.Trouble(), "other keys") {
+	running := start(t, nodeDir).Layout().Log("new").ID()
+	deliver(files(NodeFolder(backup, "a-1")), nodeDir)
+	if f := start(t, nodeDir); f.Layout().Log("new").ID() != running || !strings.Contains(f.Trouble(), "other keys") {
 		t.Errorf("the node started with other keys for the log, and the trouble %q", f.Trouble())
 	}
 }
@@ -339,8 +339,8 @@ func TestAnInterruptedRotationIsFinishedByItsRepeat(t *testing.T) {
 					wantError(t, open(t, dir).CheckCurrent(t.Context(), AnyNodes), "was cut short")
 				}
 				rotated(t, dir, rotate, step)
-				for _, node := range must(Bundles(dir)) {
-					if c := open(t, Bundle(dir, node)).config.Load(); c.digest != open(t, dir).Digest() || len(c.Authorities)+len(c.OperatorKeys) != trusted {
+				for _, node := range must(NodeFolders(dir)) {
+					if c := open(t, NodeFolder(dir, node)).config.Load(); c.digest != open(t, dir).Digest() || len(c.Authorities)+len(c.OperatorKeys) != trusted {
 						t.Errorf("%s is at revision %d, and trusts %v and %d token keys", node, c.Revision, c.Authorities, len(c.OperatorKeys))
 					}
 				}
@@ -352,7 +352,7 @@ func TestAnInterruptedRotationIsFinishedByItsRepeat(t *testing.T) {
 
 func TestAnotherChangeAfterAnInterruptedOneHasItsOwnNumber(t *testing.T) {
 	dir := deployed(t)
-	f, unblock := start(t, Bundle(dir, "seq")), block(filepath.Join(dir, manifestFile))
+	f, unblock := start(t, NodeFolder(dir, "seq")), block(filepath.Join(dir, manifestFile))
 	wantError(t, initText(dir, Options{}, `"1s"`, `"3s"`), "cluster.json.new")
 	unblock()
 	must(f.Reload())
@@ -363,7 +363,7 @@ func TestAnotherChangeAfterAnInterruptedOneHasItsOwnNumber(t *testing.T) {
 
 func TestALeapThatNoNodeHasTakenUpCanBeUndone(t *testing.T) {
 	dir := deployed(t)
-	f, one := start(t, Bundle(dir, "seq")), []string{`"a-2"`, `"a-3"`}
+	f, one := start(t, NodeFolder(dir, "seq")), []string{`"a-2"`, `"a-3"`}
 	must(0, errors.Join(initText(dir, Options{}, one...), initText(dir, Options{}, append(one, `"b-1"`, `"b-2"`)...)))
 	_, err := f.Reload()
 	wantError(t, err, "undo the changes with init")

@@ -52,7 +52,7 @@ func (f *Folder) eachRevision(ctx context.Context, limit time.Duration, check fu
 		switch {
 		case err == nil:
 			return check("the running node "+n.Name, usage.revision())
-		case api.Is(err, api.Forbidden): // as one of 0.4.0 tells a bundle
+		case api.Is(err, api.Forbidden): // as one of 0.4.0 tells a node folder
 			return fmt.Errorf("the running node %s does not tell %s its revision: run this from the operator's folder", n.Name, f.Dir)
 		case !errors.Is(err, context.DeadlineExceeded) && f.hasLaterAuthority(n):
 			return fmt.Errorf("the running node %s has a certificate from an authority that replaced that of %s, so the folder is out of date: %s", n.Name, f.Dir, restoreAdvice)

@@ -29,7 +29,7 @@ func TestInitRefusesARecutThatAReplicaHasNoRoomFor(t *testing.T) {
 		}
 		return &store.Room{Free: free.Load(), Needed: 3 << 20}, nil
 	})
-	node := open(t, Bundle(dir, "a-1"))
+	node := open(t, NodeFolder(dir, "a-1"))
 	go (&rpc.Server{Mux: mux, Credentials: node.Credentials, Node: node.Node, Logger: slog.New(slog.DiscardHandler)}).Serve(t.Context(), listener)
 
 	lines, before := strings.Split(text, "\n"), files(dir)

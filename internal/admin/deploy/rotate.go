@@ -105,7 +105,7 @@ func (o Options) awaitRevision(f *Folder, wanted uint64, check func(holder strin
 	})
 }
 
-// errTaken ends the repeat of a step that is already in every bundle.
+// errTaken ends the repeat of a step that is already in every node folder.
 var errTaken = errors.New("the step has been taken")
 
 // RotateTokenKey takes one step in replacing the key that signs the operator's tokens. A node that is frozen or cut off
@@ -127,7 +127,7 @@ func (o Options) RotateTokenKey(dir string, step Step) error {
 	}
 	defer f.Close()
 	return o.awaitRevision(f, f.Revision(), func(string, Revision) error { return nil },
-		"the bundles are written, but a node that lacks them may still honour the old key. Run this again to confirm the drop")
+		"the node folders are written, but a node that lacks them may still honour the old key. Run this again to confirm the drop")
 }
 
 // rotate renews the certificates with any change, so that every step has a revision of its own.
@@ -140,10 +140,10 @@ func (o Options) rotate(dir, command string, change func(*deployment) error) err
 		case !d.unfinished:
 			d.rotation = command
 			return change(d)
-		case d.rotation == command: // the secrets have taken the step, and only the bundles are left to write
+		case d.rotation == command: // the secrets have taken the step, and only the node folders are left to write
 			return nil
 		default:
-			return fmt.Errorf("revision %d has not reached every bundle: %s", d.secrets.Revision, d.secrets.finishAdvice())
+			return fmt.Errorf("revision %d has not reached every node folder: %s", d.secrets.Revision, d.secrets.finishAdvice())
 		}
 	})
 }

@@ -110,7 +110,7 @@ type secrets struct {
 	Token     ring[Secret]          `json:"token"`
 	Operator  Secret                `json:"operator"` // signs exceptions to retirement
 	Logs      map[string]logSecrets `json:"logs"`
-	// Revision is the latest that any bundle may have been given.
+	// Revision is the latest that any node folder may have been given.
 	Revision uint64 `json:"revision,omitempty"`
 	// Manifest is that revision's, and Rotation is the command that made it, if it was one. They are saved in
 	// one step with the keys, so a run that is cut short has either changed nothing or can be finished.
@@ -131,7 +131,7 @@ func (*secrets) formats() []string { return []string{"keyferry secrets 1", "keyf
 type logSecrets struct {
 	LogKeys
 	Fixed map[string]string `json:"fixed"` // see fixedSettings
-	// Uncreated says that Init has yet to create the log. Until it has, no bundle gets the keys.
+	// Uncreated says that Init has yet to create the log. Until it has, no node folder gets the keys.
 	Uncreated bool `json:"uncreated,omitempty"`
 	// Delegate is nil unless the log has a signer.
 	Delegate *delegate `json:"delegate,omitempty"`
@@ -168,7 +168,7 @@ func (s *secrets) addLogs(spec *Spec, o Options) (added []string) {
 	return added
 }
 
-// inUse reports whether any log's keys may have reached a bundle.
+// inUse reports whether any log's keys may have reached a node folder.
 func (s *secrets) inUse() bool {
 	for _, l := range s.Logs {
 		if !l.Uncreated {

@@ -26,7 +26,7 @@ func TestOnlyTheInitThatAddsALogNeedsItsSigner(t *testing.T) {
 		stop, settings := signertest.Serve(t, socket, service), "suite = '"+suite.String()+"'"
 		must(0, initText(dir, Options{}, withSigner(socket, settings)...))
 		keys, log := must(ReadKeys(t.Context(), dir, "new")), open(t, dir).Layout().Log("new")
-		replica := open(t, Bundle(dir, "new-a"))
+		replica := open(t, NodeFolder(dir, "new-a"))
 		if held := must(replica.Unwrap(t.Context(), log, replica.Keys())); held.VRF != keys.VRF || held.Placement != keys.Placement || keys.Signing != (Secret{}) {
 			t.Errorf("%v: the replica has other keys than the secrets, or those have a signing key", suite)
 		}

@@ -25,7 +25,7 @@ import (
 
 // An operator's folder cannot tell that it came from an old backup, or that it replaces one that was
 // lost. It would make new keys for a log that is running, and hand out old ones that were rotated.
-// So before a change it looks for traces of a later state, in its bundles and in the running nodes.
+// So before a change it looks for traces of a later state, in its folders and in the running nodes.
 
 const (
 	askLimit      = 2 * time.Second
@@ -98,16 +98,16 @@ func (d *deployment) refuseOlderSecrets() error {
 		filepath.Join(d.dir, secretsFile), d.manifest.Revision, restoreAdvice)
 }
 
-// eachBundle checks the revision number of every bundle under dir. Its digest does not count: a folder that has
-// taken a colleague's config/ in place of its own change still has the bundles of that change, until init replaces them.
-func eachBundle(dir string, check func(holder string, r Revision) error) error {
-	names, _ := Bundles(dir)
+// eachNodeFolder checks the revision number of every node folder under dir. Its digest does not count: a folder that has
+// taken a colleague's config/ in place of its own change still has the folders of that change, until init replaces them.
+func eachNodeFolder(dir string, check func(holder string, r Revision) error) error {
+	names, _ := NodeFolders(dir)
 	return host.Each(host.OS{}, len(names), runtime.GOMAXPROCS(0), func(i int) error {
-		return check(Bundle(dir, names[i]), Revision{Number: revisionOf(Bundle(dir, names[i]))})
+		return check(NodeFolder(dir, names[i]), Revision{Number: revisionOf(NodeFolder(dir, names[i]))})
 	})
 }
 
-// revisionOf is zero for a folder that cannot be read, since init is how a damaged bundle is replaced.
+// revisionOf is zero for a folder that cannot be read, since init is how a damaged node folder is replaced.
 func revisionOf(folder string) uint64 {
 	var m manifest
 	if load(filepath.Join(folder, manifestFile), &m) != nil {
@@ -166,7 +166,7 @@ const (
 	MostSequencers
 )
 
-// CheckCurrent fails if a running node, a bundle or the secrets have a revision that the folder lacks. The cluster may then have
+// CheckCurrent fails if a running node, a node folder or the secrets have a revision that the folder lacks. The cluster may then have
 // logs, servers, URLs and recovery keys that this folder does not know of, as a colleague's copy of config/ will after any change.
 // It refuses for now if too few nodes answer.
 func (f *Folder) CheckCurrent(ctx context.Context, needed Attendance) error {
@@ -203,7 +203,7 @@ func (f *Folder) checkCurrent(ctx context.Context, limit time.Duration) (rollCal
 		return rollCall{}, err
 	}
 	call, err := f.eachRevision(ctx, limit, f.refuseLater)
-	return call, cmp.Or(err, eachBundle(f.Dir, f.refuseLater))
+	return call, cmp.Or(err, eachNodeFolder(f.Dir, f.refuseLater))
 }
 
 func (f *Folder) refuseLaterSecrets() error {

@@ -70,7 +70,7 @@ func TestAnInterruptedInitIsFinished(t *testing.T) {
 				t.Fatal(err)
 			}
 			for _, log := range open(t, dir).Layout().Logs {
-				if id, _ := sequencer.Identify(host.Dir(Data(Bundle(dir, log.Sequencers[0].Name)))); id != log.ID() {
+				if id, _ := sequencer.Identify(host.Dir(Data(NodeFolder(dir, log.Sequencers[0].Name)))); id != log.ID() {
 					t.Errorf("log %s was never created", log.Name)
 				}
 			}
@@ -78,7 +78,7 @@ func TestAnInterruptedInitIsFinished(t *testing.T) {
 	}
 }
 
-func TestAnOldBackupDoesNotOverwriteLaterBundles(t *testing.T) {
+func TestAnOldBackupDoesNotOverwriteLaterNodeFolders(t *testing.T) {
 	for name, change := range map[string]func(string) error{
 		"a new log":  func(dir string) error { return initText(dir, Options{}, addSuccessor...) },
 		"a rotation": func(dir string) error { return asking.RotateTokenKey(dir, Add) },
@@ -126,8 +126,8 @@ func TestAFolderFromBeforeTheAuthorityWasReplacedIsRefused(t *testing.T) {
 	dir := deployed(t, small, strings.NewReplacer(`127.0.0.1:1"`, ahead.Addr().String()+`"`, `127.0.0.1:2"`, behind.Addr().String()+`"`).Replace(tiny))
 	backup := copied(t, dir)
 	behind.opened.Store(true)
-	serveVitals(t, open(t, Bundle(backup, "a-1")), behind)
-	node := open(t, Bundle(dir, "seq"))
+	serveVitals(t, open(t, NodeFolder(backup, "a-1")), behind)
+	node := open(t, NodeFolder(dir, "seq"))
 	serveVitals(t, node, ahead)
 	rotated(t, dir, Options{}.RotateAuthority, Add, Switch, Drop)
 	must(node.Reload())
@@ -146,17 +146,17 @@ func TestACommandThatAnInitOvertookIsToldToRunAgain(t *testing.T) {
 	must(0, open(t, dir).CheckCurrent(t.Context(), AnyNodes))
 }
 
-func TestASequencersBundleCanTellThatItIsOutdated(t *testing.T) {
+func TestASequencersFolderCanTellThatItIsOutdated(t *testing.T) {
 	replica := &gate{Listener: must(net.Listen("tcp", "127.0.0.1:0"))}
 	dir := deployed(t, small, strings.Replace(tiny, "127.0.0.1:2", replica.Addr().String(), 1))
-	backup := copied(t, Bundle(dir, "seq"))
-	node := open(t, Bundle(dir, "a-1"))
+	backup := copied(t, NodeFolder(dir, "seq"))
+	node := open(t, NodeFolder(dir, "a-1"))
 	serveVitals(t, node, replica)
 	rotated(t, dir, asking.RotateTokenKey, Add)
 	must(node.Reload())
 	replica.opened.Store(true)
 	wantError(t, open(t, backup).CheckCurrent(t.Context(), AnyNodes), "the running node a-1 has revision 2")
-	if err := open(t, Bundle(dir, "seq")).CheckCurrent(t.Context(), AnyNodes); err != nil {
+	if err := open(t, NodeFolder(dir, "seq")).CheckCurrent(t.Context(), AnyNodes); err != nil {
 		t.Error(err)
 	}
 }
@@ -172,7 +172,7 @@ func TestOnlyMostSequencersConfirmAFolder(t *testing.T) {
 	dir := deployed(t, small, text)
 	for name, g := range gates {
 		g.opened.Store(name == "seq" || name == "a-1")
-		serveVitals(t, open(t, Bundle(dir, name)), g)
+		serveVitals(t, open(t, NodeFolder(dir, name)), g)
 	}
 	must(0, open(t, dir).CheckCurrent(t.Context(), AnyNodes))
 	if err := open(t, dir).CheckCurrent(t.Context(), MostSequencers); !api.Is(err, api.Unavailable) {
@@ -195,7 +195,7 @@ func TestInitAsksTheRunningNodes(t *testing.T) {
 		t.Fatal(err)
 	}
 	for name, g := range gates {
-		serveVitals(t, open(t, Bundle(dir, name)), g)
+		serveVitals(t, open(t, NodeFolder(dir, name)), g)
 	}
 	before := files(backup)
 	gates["new-a"].opened.Store(true)
@@ -217,7 +217,7 @@ func TestANodeRefusesOtherKeysForALogThatItKnows(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	f := open(t, Bundle(dir, "a-1"))
+	f := open(t, NodeFolder(dir, "a-1"))
 	durable.Save(filepath.Join(f.Dir, manifestFile), []byte(files(backup)[manifestFile]))
 	f.stamp = ""
 	_, err := f.Reload()

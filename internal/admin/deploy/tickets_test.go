@@ -4,14 +4,14 @@ import "testing"
 
 func TestNoServerCanResumeASessionMadeUnderAnothersName(t *testing.T) {
 	dir := deployed(t)
-	if a, b := open(t, Bundle(dir, "a-1")).TicketSecret(), open(t, Bundle(dir, "b-1")).TicketSecret(); a == b {
+	if a, b := open(t, NodeFolder(dir, "a-1")).TicketSecret(), open(t, NodeFolder(dir, "b-1")).TicketSecret(); a == b {
 		t.Error("servers with different names share a secret")
 	}
 }
 
 func TestServersBehindOneURLShareATicketSecretThatChangesWithTheAuthority(t *testing.T) {
 	dir := deployed(t, `name = "old"`, `name = "old"`+"\n"+`urls = ["https://keys.example"]`)
-	secret := func(node string) [32]byte { return open(t, Bundle(dir, node)).TicketSecret() }
+	secret := func(node string) [32]byte { return open(t, NodeFolder(dir, node)).TicketSecret() }
 	before := secret("a-1")
 	if before == [32]byte{} || secret("b-1") != before || open(t, dir).TicketSecret() != [32]byte{} {
 		t.Fatal("the replicas, and only they, should share one secret")

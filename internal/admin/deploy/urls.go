@@ -116,7 +116,7 @@ func withdrawn(before *manifest, now *layout.Cluster) map[string][]string {
 }
 
 // addressKey signs the list of addresses. It is derived from keys that never change and that only
-// secrets/ holds together, so an older deployment has it too, and a stolen bundle does not.
+// secrets/ holds together, so an older deployment has it too, and a stolen node folder does not.
 func (d *deployment) addressKey() ed25519.PrivateKey {
 	first := d.secrets.Logs[d.manifest.Layout.Logs[0].Name]
 	seed := sha256.Sum256(slices.Concat([]byte("keyferry address key"), new(first.endorsing())[:], first.VRF[:], d.secrets.Operator[:]))

@@ -28,7 +28,7 @@ func TestPhonesAreGivenTheURLsAndToldOfChanges(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		node := must(Open(Bundle(dir, "a-1")))
+		node := must(Open(NodeFolder(dir, "a-1")))
 		node.Close()
 		log, public := node.Layout().Logs[0], must(ReadPublic(filepath.Join(dir, PublicFile)))
 		list := must(addresses.Open(must(os.ReadFile(filepath.Join(dir, AddressesFile))), key, nil))
@@ -67,7 +67,7 @@ func TestTokenKeysMayBeAnHTTPSURL(t *testing.T) {
 		return []string{"[[log]]", "[tokens]\nkeys = \"" + keys + "\"\nissuer = \"login\"\n[[log]]"}
 	}
 	const address = "https://login.example/keys?p=phones"
-	node := must(Open(Bundle(deployed(t, tokens(address)...), "a-1")))
+	node := must(Open(NodeFolder(deployed(t, tokens(address)...), "a-1")))
 	defer node.Close()
 	if got := node.TokenPolicy().KeysURL; got != address {
 		t.Errorf("the node would fetch %q", got)

@@ -7,7 +7,7 @@ import (
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
-// Vitals is answered by every node, whatever its role and state. A sequencer's bundle asks before it is reseeded.
+// Vitals is answered by every node, whatever its role and state. A sequencer's folder asks before it is reseeded.
 var Vitals = rpc.Method[rpc.None, Usage]{Name: "vitals", Foreign: true, Callers: []layout.Role{layout.Viewer, layout.Sequencer}}
 
 // Usage is a node's process as it sees itself.

@@ -103,7 +103,7 @@ func (f *Folder) CheckNoLaterHead(ctx context.Context, log *layout.Log, size kt.
 			latest = *server.State
 		}
 	}
-	if erased, id := f.Trail(f.operator()).LastErasedAt(ctx, log, latest.Timestamp); erased > known {
+	if erased, id := f.ErasureLog(f.operator()).LastErasedAt(ctx, log, latest.Timestamp); erased > known {
 		known, source = erased, "erasure "+id+" records"
 	}
 	if known <= max(size, latest.Cursor.Epochs) { // an epoch that the cells hold gets the same head again

@@ -20,8 +20,8 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// Nodes that have gone back to their first bundles look just like new ones, so a log's first start needs the operator's
-// word like any cold start. Init leaves that word in the operator's folder, outside every bundle, as a voucher.
+// Nodes that have gone back to their first node folders look just like new ones, so a log's first start needs the operator's
+// word like any cold start. Init leaves that word in the operator's folder, outside every node folder, as a voucher.
 //
 // The invariant: a voucher is sent to a leader at most once. It is deleted durably before it is sent, and a copy of it is void.
 // Nor does it outlast a first start that the operator vouches for: see Folder.ForgoVoucher.

@@ -11,7 +11,7 @@ import (
 func TestANodeKeepsAValidWebCertificate(t *testing.T) {
 	for cause, from := range map[string]time.Duration{"expired on": -3 * time.Hour, "is not valid until": time.Hour} {
 		dir := deployed(t)
-		f := open(t, Bundle(dir, "seq"))
+		f := open(t, NodeFolder(dir, "seq"))
 		put := func(from time.Duration) error {
 			pkitest.SaveWeb(t, filepath.Join(f.Dir, webFile), time.Now().Add(from), 2*time.Hour)
 			f.stamp = "" // the files may have the same size and time

@@ -23,14 +23,14 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// The audit trail of erasures is a folder with a file for each. A label appears there only as a
+// The erasure log is a folder with a file for each. A label appears there only as a
 // keyed fingerprint, and the key lies outside the folder, so the folder can go to an auditor.
 // The key comes from config/, so every operator has the same. Replicas and witnesses keep every entry too: see Log.
 const (
-	trailFolder     = "erasures"
-	trailKeyFiles   = "erasures*.key" // up to release 0.4.0, each folder drew a key of its own
-	trailVersion    = 1
-	fingerprintSize = 16
+	erasureLogFolder   = "erasures"
+	erasureLogKeyFiles = "erasures*.key" // up to release 0.4.0, each folder drew a key of its own
+	erasureLogVersion  = 1
+	fingerprintSize    = 16
 )
 
 // Entry is the record of one erasure.
@@ -72,12 +72,12 @@ type Part struct {
 
 // startErasure records that some labels are about to be erased. It fills in an entry that has what the command knows.
 func (f *Folder) startErasure(labels [][]byte, spared operator.Spared, e *Entry, now time.Time) (*Entry, error) {
-	key, err := f.trailKey()
+	key, err := f.erasureLogKey()
 	if err != nil {
 		return nil, err
 	}
 	now = now.UTC()
-	e.Version, e.ID = trailVersion, now.Format("20060102T150405.000Z-")+rand.Text()[:8]
+	e.Version, e.ID = erasureLogVersion, now.Format("20060102T150405.000Z-")+rand.Text()[:8]
 	e.Started, e.Labels, e.KeyID = now, len(labels), key.id()
 	for _, label := range labels {
 		e.Fingerprints = append(e.Fingerprints, key.fingerprint(label))
@@ -89,7 +89,7 @@ func (f *Folder) startErasure(labels [][]byte, spared operator.Spared, e *Entry,
 		e.places = append(e.places, place)
 	}
 	e.noteSpared(labels, spared)
-	return e, f.saveTrailEntry(e)
+	return e, f.saveErasureEntry(e)
 }
 
 // noteSpared makes the entry cover no version of a label in the logs that spare it, so that no recovery destroys a spared value
@@ -127,7 +127,7 @@ func (f *Folder) finishErasure(e *Entry, erasure operator.Erasure, complete bool
 	for _, log := range erasure.Logs {
 		e.notePartsOf(log, erasure.Emptied[log.Log])
 	}
-	return f.saveTrailEntry(e)
+	return f.saveErasureEntry(e)
 }
 
 func (e *Entry) notePartsOf(log operator.LogErasure, emptied []protocol.Moment) {
@@ -156,12 +156,12 @@ func (e *Entry) addParts(log string, ends map[int]protocol.Moment) {
 	}
 }
 
-func (f *Folder) saveTrailEntry(e *Entry) error {
+func (f *Folder) saveErasureEntry(e *Entry) error {
 	content, err := json.MarshalIndent(e, "", "\t")
 	if err != nil {
 		return err
 	}
-	return durable.Save(filepath.Join(f.Dir, trailFolder, e.ID+".json"), append(content, '\n'))
+	return durable.Save(filepath.Join(f.Dir, erasureLogFolder, e.ID+".json"), append(content, '\n'))
 }
 
 // Summary returns the entry without its fingerprints.
@@ -171,9 +171,9 @@ func (e *Entry) Summary() Entry {
 	return summary
 }
 
-// readKeyedTrail is EachEntry, with the key that each entry was made with.
-func (f *Folder) readKeyedTrail(visit func(trailKey, *Entry)) error {
-	keys, err := f.trailKeys()
+// readKeyedErasureLog is EachEntry, with the key that each entry was made with.
+func (f *Folder) readKeyedErasureLog(visit func(erasureLogKey, *Entry)) error {
+	keys, err := f.erasureLogKeys()
 	if err != nil {
 		return err
 	}
@@ -181,7 +181,7 @@ func (f *Folder) readKeyedTrail(visit func(trailKey, *Entry)) error {
 		key := keys[string(e.KeyID)]
 		if key == nil {
 			return fmt.Errorf("its labels cannot be matched without the erasures.key of the folder that made it: copy that file to %s, "+
-				"under any name like %s. If it is lost, move this entry out of the trail, which gives it up", f.Dir, trailKeyFiles)
+				"under any name like %s. If it is lost, move this entry out of the erasure log, which gives it up", f.Dir, erasureLogKeyFiles)
 		}
 		visit(key, e)
 		return nil
@@ -190,12 +190,12 @@ func (f *Folder) readKeyedTrail(visit func(trailKey, *Entry)) error {
 
 // EachEntry shows visit each entry in the folder.
 func (f *Folder) EachEntry(visit func(*Entry) error) error {
-	var files trailFiles
-	if err := files.add(filepath.Join(f.Dir, trailFolder)); err != nil {
+	var files erasureLogFiles
+	if err := files.add(filepath.Join(f.Dir, erasureLogFolder)); err != nil {
 		return err
 	}
 	for _, path := range files.entries {
-		e, err := readTrailEntry(path)
+		e, err := readErasureEntry(path)
 		if err == nil {
 			err = visit(e)
 		}
@@ -206,11 +206,11 @@ func (f *Folder) EachEntry(visit func(*Entry) error) error {
 	return nil
 }
 
-// trailFiles has the paths of a trail's files. Others are those that are no entry, note, draft or key.
-type trailFiles struct{ entries, notes, others []string }
+// erasureLogFiles has the paths of an erasure log's files. Others are those that are no entry, note, draft or key.
+type erasureLogFiles struct{ entries, notes, others []string }
 
-// add looks in subfolders too, since that is where other operators' trails are put.
-func (t *trailFiles) add(dir string) error {
+// add looks in subfolders too, since that is where other operators' erasure logs are put.
+func (t *erasureLogFiles) add(dir string) error {
 	files, err := os.ReadDir(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -237,7 +237,7 @@ func (t *trailFiles) add(dir string) error {
 	return nil
 }
 
-func readTrailEntry(path string) (*Entry, error) {
+func readErasureEntry(path string) (*Entry, error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
@@ -246,37 +246,37 @@ func readTrailEntry(path string) (*Entry, error) {
 	if err := json.Unmarshal(content, &e); err != nil {
 		return nil, err
 	}
-	if e.Version != trailVersion {
-		return nil, fmt.Errorf("it has format version %d, and this keyferry reads version %d", e.Version, trailVersion)
+	if e.Version != erasureLogVersion {
+		return nil, fmt.Errorf("it has format version %d, and this keyferry reads version %d", e.Version, erasureLogVersion)
 	}
 	return &e, nil
 }
 
-type trailKey []byte
+type erasureLogKey []byte
 
-// trailKeys returns every key that an entry may have been made with, by its ID.
-func (f *Folder) trailKeys() (map[string]trailKey, error) {
-	own, errOwn := f.trailKey()
-	names, errNames := fs.Glob(os.DirFS(f.Dir), trailKeyFiles)
+// erasureLogKeys returns every key that an entry may have been made with, by its ID.
+func (f *Folder) erasureLogKeys() (map[string]erasureLogKey, error) {
+	own, errOwn := f.erasureLogKey()
+	names, errNames := fs.Glob(os.DirFS(f.Dir), erasureLogKeyFiles)
 	if err := cmp.Or(errOwn, errNames); err != nil {
 		return nil, err
 	}
-	keys := map[string]trailKey{string(own.id()): own}
+	keys := map[string]erasureLogKey{string(own.id()): own}
 	for _, name := range names {
 		key, err := os.ReadFile(filepath.Join(f.Dir, name))
 		if err != nil {
 			return nil, err
 		}
-		keys[string(trailKey(key).id())] = key
+		keys[string(erasureLogKey(key).id())] = key
 	}
 	return keys, nil
 }
 
-func (k trailKey) fingerprint(label []byte) []byte { return k.sum("label ", label) }
+func (k erasureLogKey) fingerprint(label []byte) []byte { return k.sum("label ", label) }
 
-func (k trailKey) id() []byte { return k.sum("key", nil) }
+func (k erasureLogKey) id() []byte { return k.sum("key", nil) }
 
-func (k trailKey) sum(purpose string, data []byte) []byte {
+func (k erasureLogKey) sum(purpose string, data []byte) []byte {
 	mac := hmac.New(sha256.New, k)
 	mac.Write(append([]byte(purpose), data...))
 	return mac.Sum(nil)[:fingerprintSize]

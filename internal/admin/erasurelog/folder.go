@@ -14,17 +14,17 @@ import (
 // Folder is what the record needs of an operator's folder.
 type Folder struct {
 	Dir string
-	// Key returns the secret that every operator of the directory shares. It fails in a node's bundle.
+	// Key returns the secret that every operator of the directory shares. It fails in a node's folder.
 	Key func() ([]byte, error)
 	// KnownSize returns the largest head of a log that the folder has seen or pins.
 	KnownSize func(*layout.Log) (kt.Size, error)
 }
 
-func (f *Folder) trailKey() (trailKey, error) { return f.Key() }
+func (f *Folder) erasureLogKey() (erasureLogKey, error) { return f.Key() }
 
 // LinkKeys lets one folder read the erasures that release 0.4.0 or earlier recorded in another.
 func LinkKeys(from, to string) error {
-	names, err := fs.Glob(os.DirFS(from), trailKeyFiles)
+	names, err := fs.Glob(os.DirFS(from), erasureLogKeyFiles)
 	for i := 0; i < len(names) && err == nil; i++ {
 		err = os.Symlink(filepath.Join(from, names[i]), filepath.Join(to, names[i]))
 	}

@@ -27,7 +27,7 @@ func lastErasedAt(entries []Entry, log *layout.Log, since kt.Timestamp) (size kt
 	return size, id
 }
 
-// LastHead implements recovery.Trail.
+// LastHead implements recovery.ErasureLog.
 func (t *Log) LastHead(log *layout.Log, since kt.Timestamp) (kt.Size, error) {
 	known, err := t.folder.KnownSize(log)
 	erased, _ := lastErasedAt(t.List(nil), log, since)
@@ -38,7 +38,7 @@ func (t *Log) LastHead(log *layout.Log, since kt.Timestamp) (kt.Size, error) {
 // keepers, or only the keepers if a file of the folder's is damaged. It passes over heads from before a time.
 func (t *Log) LastErasedAt(ctx context.Context, log *layout.Log, since kt.Timestamp) (kt.Size, string) {
 	if _, err := t.Browse(ctx); err != nil {
-		_, _ = t.addOthers(ctx, nil, false) // a node's bundle can read none
+		_, _ = t.addOthers(ctx, nil, false) // a node's folder can read none
 	}
 	return lastErasedAt(t.List(nil), log, since)
 }
@@ -49,7 +49,7 @@ func (t *Log) LastErasedAt(ctx context.Context, log *layout.Log, since kt.Timest
 // So they first get the folder's records, and a note at which any later recovery asks for the other operators'.
 func (t *Log) Vouch(ctx context.Context, log *layout.Log, state *protocol.SequencerState) error {
 	if !state.Warm && !state.Unused {
-		note := trailRecord{Version: trailVersion, Vouch: &recovery.Vouch{Log: log.ID(), Size: state.Head.Size, Time: state.Timestamp}}
+		note := erasureLogRecord{Version: erasureLogVersion, Vouch: &recovery.Vouch{Log: log.ID(), Size: state.Head.Size, Time: state.Timestamp}}
 		// Neither a full or read-only folder nor a damaged entry may keep a log down. The keepers' copy of the note is enough.
 		_ = t.note(note)
 		set, err := t.own()

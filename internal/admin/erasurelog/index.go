@@ -15,7 +15,7 @@ import (
 
 // Index finds labels in the records of erasures.
 type Index struct {
-	keys      []trailKey // those that some entry was made with
+	keys      []erasureLogKey // those that some entry was made with
 	byID      map[string]*Entry
 	parts     map[string]map[int]int // by ID, how many labels each gathered part has, by its first place
 	entries   map[[fingerprintSize]byte][]mention
@@ -37,7 +37,7 @@ const (
 
 // sourced is a record, with where it came from.
 type sourced struct {
-	*trailRecord
+	*erasureLogRecord
 	own     bool // the folder has it
 	suspect bool // a thief may have made it, which after a theft is so of any that the folder lacks
 }
@@ -92,7 +92,7 @@ func indexRecords(records []sourced) Index {
 }
 
 func (x *Index) add(r sourced) {
-	if !slices.ContainsFunc(x.keys, func(known trailKey) bool { return bytes.Equal(known, r.Key) }) {
+	if !slices.ContainsFunc(x.keys, func(known erasureLogKey) bool { return bytes.Equal(known, r.Key) }) {
 		x.keys = append(x.keys, r.Key)
 	}
 	e := r.Entry
@@ -129,7 +129,7 @@ func (x *Index) naming(label []byte) []mention {
 // IDs returns the ID of every erasure, oldest first.
 func (x *Index) IDs() []string { return slices.Sorted(maps.Keys(x.byID)) }
 
-// WholeIDs implements recovery.Trail.
+// WholeIDs implements recovery.ErasureLog.
 func (x *Index) WholeIDs() []string {
 	return slices.DeleteFunc(x.IDs(), func(id string) bool {
 		gathered := 0
@@ -140,7 +140,7 @@ func (x *Index) WholeIDs() []string {
 	})
 }
 
-// WithdrawnHere implements recovery.Trail.
+// WithdrawnHere implements recovery.ErasureLog.
 func (x *Index) WithdrawnHere() []string {
 	return slices.DeleteFunc(x.IDs(), func(id string) bool { return x.withdrawn[id] != withdrawnHere })
 }
@@ -184,7 +184,7 @@ func (e mention) isRedundant(mentions []mention) bool {
 	})
 }
 
-// GivesUp implements recovery.Trail.
+// GivesUp implements recovery.ErasureLog.
 func (x *Index) GivesUp(log string, label []byte, entry kt.Position, added time.Time) bool {
 	mentions := x.mentions(label)
 	return slices.ContainsFunc(mentions, func(e mention) bool {
@@ -200,16 +200,16 @@ func (x *Index) GivesUp(log string, label []byte, entry kt.Position, added time.
 	})
 }
 
-// IsComplete implements recovery.Trail.
+// IsComplete implements recovery.ErasureLog.
 func (x *Index) IsComplete(id string) bool { return x.byID[id] != nil && x.byID[id].Complete }
 
-// Bases implements recovery.Trail.
+// Bases implements recovery.ErasureLog.
 func (x *Index) Bases() []recovery.Basis { return x.bases }
 
-// Vouches implements recovery.Trail.
+// Vouches implements recovery.ErasureLog.
 func (x *Index) Vouches() []recovery.Vouch { return x.vouches }
 
-// Missed implements recovery.Trail.
+// Missed implements recovery.ErasureLog.
 func (x *Index) Missed(fills []recovery.Basis, repeats recovery.Repeats) (ids []string) {
 	for _, mentions := range x.entries {
 		for _, late := range x.late(mentions, fills, repeats) {
@@ -220,7 +220,7 @@ func (x *Index) Missed(fills []recovery.Basis, repeats recovery.Repeats) (ids []
 	return slices.Compact(ids)
 }
 
-// MissedOf implements recovery.Trail.
+// MissedOf implements recovery.ErasureLog.
 func (x *Index) MissedOf(label []byte, fills []recovery.Basis) []recovery.LateErasure {
 	return x.late(x.mentions(label), fills, recovery.CompleteRepeat)
 }
@@ -281,12 +281,12 @@ func (x *Index) Covers(log string, label []byte, entry kt.Position, added func()
 	return slices.ContainsFunc(x.naming(label), func(e mention) bool { return e.covers(log, entry, kt.Timestamp(added().UnixMilli())) })
 }
 
-// Explains implements recovery.Trail.
+// Explains implements recovery.ErasureLog.
 func (x *Index) Explains(log string, label []byte, entry kt.Position, added time.Time) bool {
 	return slices.ContainsFunc(x.mentions(label), func(e mention) bool { return e.covers(log, entry, kt.Timestamp(added.UnixMilli())) })
 }
 
-// Withholds implements recovery.Trail. Such an erasure has no time in the log, since that was sealed, and yet ends sooner for the label.
+// Withholds implements recovery.ErasureLog. Such an erasure has no time in the log, since that was sealed, and yet ends sooner for the label.
 func (x *Index) Withholds(log string, label []byte, final kt.Size) bool {
 	took := func(l operator.LogErasure) bool { return l.Log == log && l.Time == 0 && l.Size == final }
 	return slices.ContainsFunc(x.naming(label), func(e mention) bool { return !e.suspect && e.endIn(log).Time > 0 && slices.ContainsFunc(e.Logs, took) })
@@ -304,7 +304,7 @@ func (x *Index) Attempts(log string, label []byte, entry kt.Position, added time
 	return ids, reached
 }
 
-// Incomplete implements recovery.Trail.
+// Incomplete implements recovery.ErasureLog.
 func (x *Index) Incomplete(label []byte) (ids []string) {
 	naming := x.naming(label)
 	for _, e := range naming {

@@ -23,7 +23,7 @@ import (
 	"keyferry.example/keyferry/internal/transport/retry"
 )
 
-// These are in the trail's folder. Release 0.5.0 passes over a name that starts with a dot.
+// These are in the erasure log's folder. Release 0.5.0 passes over a name that starts with a dot.
 const (
 	notesFolder = ".notes"  // the records other than entries that were made from this folder
 	sharedMark  = ".shared" // says that the keepers have the entries which earlier releases left here
@@ -66,7 +66,7 @@ func (t *Log) Erase(ctx context.Context, labels [][]byte, reference string, chec
 	known := &Entry{Reference: reference, IncludingLater: t.IncludingLater, Unsure: t.partial, Sizes: t.operator.LatestSizes(ctx)}
 	entry, err := t.folder.startErasure(labels, t.Spared, known, t.operator.Host.Now())
 	if err != nil {
-		return nil, operator.Erasure{}, fmt.Errorf("the audit trail: %w (nothing was erased)", err)
+		return nil, operator.Erasure{}, fmt.Errorf("the erasure log: %w (nothing was erased)", err)
 	}
 	// If this command is killed, a recovery from any folder asks about the erasure. A silent keeper does not stop it.
 	t.offer(ctx, entry)
@@ -76,7 +76,7 @@ func (t *Log) Erase(ctx context.Context, labels [][]byte, reference string, chec
 	}
 	purged := t.operator.Host.Uptime()
 	if err := t.folder.finishErasure(entry, erasure, failure == nil, t.operator.Host.Now()); err != nil {
-		return entry, erasure, errors.Join(failure, fmt.Errorf("the audit trail lacks the outcome: %w", err))
+		return entry, erasure, errors.Join(failure, fmt.Errorf("the erasure log lacks the outcome: %w", err))
 	}
 	if failure != nil {
 		t.offer(ctx, entry)
@@ -105,7 +105,7 @@ func (t *Log) send(ctx context.Context, labels [][]byte) (operator.Erasure, erro
 }
 
 func (t *Log) setOf(e *Entry) (*erasures.Set, error) {
-	key, err := t.folder.trailKey()
+	key, err := t.folder.erasureLogKey()
 	set := new(erasures.Set)
 	return set, cmp.Or(err, t.folder.sealInto(set, e.records(key)...))
 }
@@ -143,24 +143,24 @@ func (t *Log) Share(ctx context.Context) error {
 }
 
 func (t *Log) path(names ...string) string {
-	return filepath.Join(t.folder.Dir, trailFolder, filepath.Join(names...))
+	return filepath.Join(t.folder.Dir, erasureLogFolder, filepath.Join(names...))
 }
 
-// own returns the folder's records. It fails at a file that may hide entries, such as a packed trail.
+// own returns the folder's records. It fails at a file that may hide entries, such as a packed erasure log.
 func (t *Log) own() (*erasures.Set, error) {
-	if files := new(trailFiles); files.add(t.path()) == nil && len(files.others) > 0 { // the reading reports any error
-		return nil, fmt.Errorf("%s is not the record of an erasure: unpack it if it holds some, and move it out of the trail", files.others[0])
+	if files := new(erasureLogFiles); files.add(t.path()) == nil && len(files.others) > 0 { // the reading reports any error
+		return nil, fmt.Errorf("%s is not the record of an erasure: unpack it if it holds some, and move it out of the erasure log", files.others[0])
 	}
-	var records []trailRecord
-	if err := t.folder.readKeyedTrail(func(key trailKey, e *Entry) { records = append(records, e.records(key)...) }); err != nil {
+	var records []erasureLogRecord
+	if err := t.folder.readKeyedErasureLog(func(key erasureLogKey, e *Entry) { records = append(records, e.records(key)...) }); err != nil {
 		return nil, err
 	}
 	return t.withNotes(records)
 }
 
 // withNotes returns the set of some records and of the folder's notes.
-func (t *Log) withNotes(records []trailRecord) (*erasures.Set, error) {
-	files, set := new(trailFiles), new(erasures.Set)
+func (t *Log) withNotes(records []erasureLogRecord) (*erasures.Set, error) {
+	files, set := new(erasureLogFiles), new(erasures.Set)
 	if err := cmp.Or(files.add(t.path()), t.folder.sealInto(set, records...)); err != nil {
 		return nil, err
 	}
@@ -173,8 +173,8 @@ func (t *Log) withNotes(records []trailRecord) (*erasures.Set, error) {
 	return set, nil
 }
 
-func (f *Folder) sealInto(set *erasures.Set, records ...trailRecord) error {
-	c, err := f.trailCipher()
+func (f *Folder) sealInto(set *erasures.Set, records ...erasureLogRecord) error {
+	c, err := f.erasureLogCipher()
 	for i := 0; i < len(records) && err == nil; i++ {
 		sealed, errSeal := c.seal(records[i])
 		err = cmp.Or(errSeal, set.Add(sealed))
@@ -182,7 +182,7 @@ func (f *Folder) sealInto(set *erasures.Set, records ...trailRecord) error {
 	return err
 }
 
-// Gather implements recovery.Trail.
+// Gather implements recovery.ErasureLog.
 func (t *Log) Gather(ctx context.Context, folders []host.Disk, stolen bool) (whole bool, err error) {
 	if t.gathered, err = t.own(); err != nil {
 		return false, err
@@ -192,11 +192,11 @@ func (t *Log) Gather(ctx context.Context, folders []host.Disk, stolen bool) (who
 
 // Browse is Gather for a listing, which matches no label. So it needs no entry's key, and passes over files that are no entry.
 func (t *Log) Browse(ctx context.Context) (whole bool, err error) {
-	keys, err := t.folder.trailKeys()
+	keys, err := t.folder.erasureLogKeys()
 	if err != nil {
 		return false, err
 	}
-	var records []trailRecord
+	var records []erasureLogRecord
 	err = t.folder.EachEntry(func(e *Entry) error {
 		records = append(records, e.records(keys[string(e.KeyID)])...)
 		return nil
@@ -231,7 +231,7 @@ func (t *Log) addOthers(ctx context.Context, folders []host.Disk, stolen bool) (
 	for _, disk := range folders {
 		_ = t.gathered.AddFolder(disk) // a folder can only add to the set, and never counts towards its being whole
 	}
-	c, err := t.folder.trailCipher()
+	c, err := t.folder.erasureLogCipher()
 	if err != nil {
 		return false, err
 	}
@@ -256,8 +256,8 @@ func (t *Log) addOthers(ctx context.Context, folders []host.Disk, stolen bool) (
 }
 
 // note keeps a record in the folder, and among those that were gathered.
-func (t *Log) note(record trailRecord) error {
-	record.Version = trailVersion
+func (t *Log) note(record erasureLogRecord) error {
+	record.Version = erasureLogVersion
 	one := new(erasures.Set)
 	if err := t.folder.sealInto(one, record); err != nil {
 		return err
@@ -266,9 +266,9 @@ func (t *Log) note(record trailRecord) error {
 	return cmp.Or(durable.Save(t.path(notesFolder, fmt.Sprintf("%.12x.note", sha256.Sum256(sealed))), sealed), t.gathered.Add(sealed))
 }
 
-// Note implements recovery.Trail.
+// Note implements recovery.ErasureLog.
 func (t *Log) Note(ctx context.Context, b recovery.Basis) error {
-	if err := t.note(trailRecord{Basis: &b, Suspects: slices.Compact(slices.Sorted(slices.Values(t.suspects)))}); err != nil {
+	if err := t.note(erasureLogRecord{Basis: &b, Suspects: slices.Compact(slices.Sorted(slices.Values(t.suspects)))}); err != nil {
 		return err
 	}
 	t.bases = append(t.bases, b)
@@ -285,7 +285,7 @@ func (t *Log) Withdraw(ctx context.Context, ids ...string) error {
 		return api.Errorf(api.Invalid, "%q is not the ID of an erasure", ids[i])
 	}
 	for _, id := range ids {
-		if err := t.note(trailRecord{Withdrawn: id}); err != nil {
+		if err := t.note(erasureLogRecord{Withdrawn: id}); err != nil {
 			return err
 		}
 	}

@@ -19,23 +19,23 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// offline returns a folder's trail in a directory that has no keeper.
+// offline returns a folder's erasure log in a directory that has no keeper.
 func offline(f *Folder) (*Log, error) {
-	trail := f.Open(operator.Operator{Host: host.OS{}, Layout: func() *layout.Cluster { return new(layout.Cluster) }})
-	_, err := trail.Gather(context.Background(), nil, false)
-	return trail, err
+	erasureLog := f.Open(operator.Operator{Host: host.OS{}, Layout: func() *layout.Cluster { return new(layout.Cluster) }})
+	_, err := erasureLog.Gather(context.Background(), nil, false)
+	return erasureLog, err
 }
 
 // Up to release 0.4.0 each folder drew its own key, and an entry had no time of a log's.
-func TestTrailsFromTheLastReleaseArePutTogether(t *testing.T) {
+func TestErasureLogsFromTheLastReleaseArePutTogether(t *testing.T) {
 	f, started := newFolder(t), time.Now()
 	for _, label := range []string{"alice", "bob"} {
-		key := trailKey("the key of the folder that erased " + label)
+		key := erasureLogKey("the key of the folder that erased " + label)
 		e := &Entry{
 			Version: 1, ID: label, Started: started, Logs: []operator.LogErasure{{Log: "old", Size: 7}},
 			KeyID: key.id(), Fingerprints: [][]byte{key.fingerprint([]byte(label))},
 		}
-		if err := f.saveTrailEntry(e); err != nil {
+		if err := f.saveErasureEntry(e); err != nil {
 			t.Fatal(err)
 		}
 		if _, err := offline(f); err == nil || !strings.Contains(err.Error(), "erasures.key") {
@@ -47,7 +47,7 @@ func TestTrailsFromTheLastReleaseArePutTogether(t *testing.T) {
 		}
 	}
 	must(f.startErasure([][]byte{[]byte("carol")}, nil, &Entry{}, time.Now()))
-	trail := must(offline(f))
+	erasureLog := must(offline(f))
 	for _, c := range []struct {
 		label   string
 		entry   kt.Position
@@ -57,7 +57,7 @@ func TestTrailsFromTheLastReleaseArePutTogether(t *testing.T) {
 		{"alice", 6, time.Second, true}, {"alice", 7, time.Second, false}, {"bob", 7, -time.Second, true},
 		{"carol", 0, -time.Second, true}, {"carol", 0, time.Hour, false}, {"dave", 0, -time.Second, false},
 	} {
-		if got := trail.Covers("old", []byte(c.label), c.entry, func() time.Time { return started.Add(c.added) }); got != c.covered {
+		if got := erasureLog.Covers("old", []byte(c.label), c.entry, func() time.Time { return started.Add(c.added) }); got != c.covered {
 			t.Errorf("%+v: got %v", c, got)
 		}
 	}
@@ -73,7 +73,7 @@ func TestAClockThatRanAheadErasesNothingInALaterLog(t *testing.T) {
 	}
 }
 
-func TestATrailIsReadHoweverItWasCopiedOrIsRefused(t *testing.T) {
+func TestAnErasureLogIsReadHoweverItWasCopiedOrIsRefused(t *testing.T) {
 	f := newFolder(t)
 	for label, to := range map[string]string{"alice": "erasures/erasures", "bob": "elsewhere"} {
 		name := must(f.startErasure([][]byte{[]byte(label)}, nil, &Entry{}, time.Now())).ID + ".json"
@@ -84,8 +84,8 @@ func TestATrailIsReadHoweverItWasCopiedOrIsRefused(t *testing.T) {
 	if err := errors.Join(os.Symlink("../elsewhere", filepath.Join(f.Dir, "erasures/bob")), os.WriteFile(filepath.Join(f.Dir, "erasures/killed.json.new"), nil, 0o600)); err != nil {
 		t.Fatal(err)
 	}
-	if trail := must(offline(f)); !trail.Names([]byte("alice")) || !trail.Names([]byte("bob")) {
-		t.Errorf("the trail has only %v", trail.IDs())
+	if erasureLog := must(offline(f)); !erasureLog.Names([]byte("alice")) || !erasureLog.Names([]byte("bob")) {
+		t.Errorf("the erasure log has only %v", erasureLog.IDs())
 	}
 	if err := os.WriteFile(filepath.Join(f.Dir, "erasures/ada.tar"), nil, 0o600); err != nil {
 		t.Fatal(err)
@@ -107,16 +107,16 @@ func TestALargeErasureEndsWhereItDidForEachLabel(t *testing.T) {
 	if err := f.finishErasure(must(f.startErasure(labels, nil, &Entry{}, now)), erasure, true, now); err != nil {
 		t.Fatal(err)
 	}
-	trail := must(offline(f))
+	erasureLog := must(offline(f))
 	for i, at := range erasure.Emptied["old"] {
 		covers := func(size kt.Size) bool {
-			return trail.Covers("old", labels[i], size.Last(), func() time.Time { return time.UnixMilli(int64(10 * size)) })
+			return erasureLog.Covers("old", labels[i], size.Last(), func() time.Time { return time.UnixMilli(int64(10 * size)) })
 		}
 		if !covers(at.Size) || covers(at.Size+1) {
 			t.Fatalf("the erasure of label %s does not end at size %d", labels[i], at.Size)
 		}
 	}
-	if records, listed := len(trail.gathered.Records()), len(trail.List(nil)); records != 3 || listed != 1 {
+	if records, listed := len(erasureLog.gathered.Records()), len(erasureLog.List(nil)); records != 3 || listed != 1 {
 		t.Errorf("it has %d records, and is listed %d times", records, listed)
 	}
 }
@@ -124,7 +124,7 @@ func TestALargeErasureEndsWhereItDidForEachLabel(t *testing.T) {
 func TestAKeeperCanNeitherReadNorChangeARecord(t *testing.T) {
 	f := newFolder(t)
 	must(f.startErasure([][]byte{[]byte("alice")}, nil, &Entry{Reference: "TICKET-1234"}, time.Now()))
-	c, sealed := must(f.trailCipher()), must(offline(f)).gathered.Records()[0]
+	c, sealed := must(f.erasureLogCipher()), must(offline(f)).gathered.Records()[0]
 	if bytes.Contains(sealed, []byte("TICKET")) || must(c.open(sealed)).Entry.Reference != "TICKET-1234" {
 		t.Fatalf("the record is %q", sealed)
 	}
@@ -137,16 +137,16 @@ func TestAKeeperCanNeitherReadNorChangeARecord(t *testing.T) {
 }
 
 // A listing is also what stands before each move.
-func TestATrailIsListedThoughAKeyIsLostAndAStrayFileLiesThere(t *testing.T) {
+func TestAnErasureLogIsListedThoughAKeyIsLostAndAStrayFileLiesThere(t *testing.T) {
 	f := newFolder(t)
-	keyless := &Entry{Version: trailVersion, ID: "earlier", Reference: "TICKET-1", KeyID: []byte("lost")}
-	if err := errors.Join(f.saveTrailEntry(keyless), os.WriteFile(filepath.Join(f.Dir, "erasures/README"), nil, 0o600)); err != nil {
+	keyless := &Entry{Version: erasureLogVersion, ID: "earlier", Reference: "TICKET-1", KeyID: []byte("lost")}
+	if err := errors.Join(f.saveErasureEntry(keyless), os.WriteFile(filepath.Join(f.Dir, "erasures/README"), nil, 0o600)); err != nil {
 		t.Fatal(err)
 	}
-	trail, err := offline(f)
+	erasureLog, err := offline(f)
 	wantError(t, err, "README is not the record")
-	must(trail.Browse(t.Context()))
-	if list := trail.List(nil); len(list) != 1 || list[0].Reference != keyless.Reference {
+	must(erasureLog.Browse(t.Context()))
+	if list := erasureLog.List(nil); len(list) != 1 || list[0].Reference != keyless.Reference {
 		t.Errorf("the listing is %+v", list)
 	}
 }

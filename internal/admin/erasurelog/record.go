@@ -13,14 +13,14 @@ import (
 	"keyferry.example/keyferry/internal/admin/recovery"
 )
 
-// trailRecord is one element of the set that replicas and witnesses keep. It has an entry, a withdrawal, a vouch, or a basis with its suspects.
-type trailRecord struct {
+// erasureLogRecord is one element of the set that replicas and witnesses keep. It has an entry, a withdrawal, a vouch, or a basis with its suspects.
+type erasureLogRecord struct {
 	Version int `json:"version"`
 	// Entry has some of an erasure's labels, and Part is the place of the first among them all.
 	// An erasure is recorded once before it begins, and again with its outcome.
-	Entry *Entry   `json:"entry,omitempty"`
-	Part  int      `json:"part,omitempty"`
-	Key   trailKey `json:"key,omitempty"` // of the entry's fingerprints, since its folder may be lost
+	Entry *Entry        `json:"entry,omitempty"`
+	Part  int           `json:"part,omitempty"`
+	Key   erasureLogKey `json:"key,omitempty"` // of the entry's fingerprints, since its folder may be lost
 
 	Withdrawn string          `json:"withdrawn,omitempty"` // the ID of an erasure that the operator has given up
 	Basis     *recovery.Basis `json:"basis,omitempty"`
@@ -34,7 +34,7 @@ type trailRecord struct {
 const labelsPerRecord = 4096
 
 // records cuts an entry into records.
-func (e *Entry) records(key trailKey) (records []trailRecord) {
+func (e *Entry) records(key erasureLogKey) (records []erasureLogRecord) {
 	for first := 0; first < len(e.Fingerprints) || len(records) == 0; {
 		end := min(first+labelsPerRecord, len(e.Fingerprints))
 		for end < len(e.Fingerprints) && bytes.Equal(e.Fingerprints[end], e.Fingerprints[end-1]) {
@@ -49,21 +49,21 @@ func (e *Entry) records(key trailKey) (records []trailRecord) {
 				part.Sooner = append(part.Sooner, sooner)
 			}
 		}
-		records = append(records, trailRecord{Version: trailVersion, Entry: &part, Part: first, Key: key})
+		records = append(records, erasureLogRecord{Version: erasureLogVersion, Entry: &part, Part: first, Key: key})
 		first = end
 	}
 	return records
 }
 
-// trailCipher encrypts records with AES-GCM. The nonce is a keyed hash of the record, so every folder
+// erasureLogCipher encrypts records with AES-GCM. The nonce is a keyed hash of the record, so every folder
 // makes the same bytes of one record, and the keepers hold it once.
-type trailCipher struct {
+type erasureLogCipher struct {
 	cipher.AEAD
-	nonces trailKey
+	nonces erasureLogKey
 }
 
-func (f *Folder) trailCipher() (*trailCipher, error) {
-	own, err := f.trailKey()
+func (f *Folder) erasureLogCipher() (*erasureLogCipher, error) {
+	own, err := f.erasureLogKey()
 	if err != nil {
 		return nil, err
 	}
@@ -75,17 +75,17 @@ func (f *Folder) trailCipher() (*trailCipher, error) {
 		return nil, err
 	}
 	aead, err := cipher.NewGCM(block)
-	return &trailCipher{aead, own}, err
+	return &erasureLogCipher{aead, own}, err
 }
 
-func (c *trailCipher) seal(record trailRecord) ([]byte, error) {
+func (c *erasureLogCipher) seal(record erasureLogRecord) ([]byte, error) {
 	plain, err := json.Marshal(record)
 	nonce := slices.Clip(c.nonces.sum("nonce ", plain)[:c.NonceSize()])
 	return c.Seal(nonce, nonce, plain, nil), err
 }
 
 // open returns nil for bytes that no operator of this directory made. A keeper may be dishonest, and must not stop a recovery.
-func (c *trailCipher) open(sealed []byte) (*trailRecord, error) {
+func (c *erasureLogCipher) open(sealed []byte) (*erasureLogRecord, error) {
 	var plain []byte
 	if len(sealed) > c.NonceSize() {
 		plain, _ = c.Open(nil, sealed[:c.NonceSize()], sealed[c.NonceSize():], nil)
@@ -93,9 +93,9 @@ func (c *trailCipher) open(sealed []byte) (*trailRecord, error) {
 	if plain == nil {
 		return nil, nil
 	}
-	record := new(trailRecord)
-	if err := json.Unmarshal(plain, record); err != nil || record.Version != trailVersion {
-		return nil, fmt.Errorf("a record of an erasure has format version %d, and this keyferry reads version %d", record.Version, trailVersion)
+	record := new(erasureLogRecord)
+	if err := json.Unmarshal(plain, record); err != nil || record.Version != erasureLogVersion {
+		return nil, fmt.Errorf("a record of an erasure has format version %d, and this keyferry reads version %d", record.Version, erasureLogVersion)
 	}
 	return record, nil
 }

@@ -10,18 +10,18 @@ import (
 	"keyferry.example/keyferry/internal/node"
 )
 
-const bundleVariable = "KEYFERRY_LOCAL_BUNDLE"
+const nodeFolderVariable = "KEYFERRY_LOCAL_BUNDLE"
 
 // RunIfNode lets a program other than keyferry start a Cluster. Call it first in main or TestMain:
 // in a process that Start made, it runs the node and exits. Only such nodes obey Cut.
 func RunIfNode() {
-	bundle := os.Getenv(bundleVariable)
-	if bundle == "" {
+	nodeDir := os.Getenv(nodeFolderVariable)
+	if nodeDir == "" {
 		return
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM, os.Interrupt)
-	w := newWiring(bundle)
-	err := node.Run(ctx, bundle, node.Options{Dial: w.dial, Wrap: w.wrap})
+	w := newWiring(nodeDir)
+	err := node.Run(ctx, nodeDir, node.Options{Dial: w.dial, Wrap: w.wrap})
 	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)

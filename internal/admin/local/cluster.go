@@ -138,7 +138,7 @@ func (c *Cluster) up(ctx context.Context, vouch bool) error {
 
 // Down stops every edge and node, those removed from the layout included, and keeps their data.
 func (c *Cluster) Down(ctx context.Context) error {
-	names, err := deploy.Bundles(c.Dir)
+	names, err := deploy.NodeFolders(c.Dir)
 	return errors.Join(err, c.Stop(ctx, c.edgeFolders()...), c.Stop(ctx, names...))
 }
 

@@ -31,7 +31,7 @@ const cutFile = "cut.json"
 
 // Cut replaces a node's cut, which lasts until it ends. The zero Cut heals it.
 func (c *Cluster) Cut(name string, cut Cut) error {
-	path := filepath.Join(c.bundle(name), cutFile)
+	path := filepath.Join(c.nodeDir(name), cutFile)
 	request, _ := json.Marshal(cut) // flags always encode
 	if err := os.WriteFile(path, request, 0o600); err != nil {
 		return err
@@ -55,13 +55,13 @@ type wiring struct {
 	distance *distance // nil unless the regions are apart
 }
 
-func newWiring(bundle string) *wiring {
-	w, requests := &wiring{distance: readDistance(bundle)}, make(chan os.Signal, 1)
+func newWiring(nodeDir string) *wiring {
+	w, requests := &wiring{distance: readDistance(nodeDir)}, make(chan os.Signal, 1)
 	w.cut.Store(new(Cut))
 	signal.Notify(requests, syscall.SIGUSR1)
 	go func() {
 		for range requests {
-			w.takeUp(filepath.Join(bundle, cutFile))
+			w.takeUp(filepath.Join(nodeDir, cutFile))
 		}
 	}()
 	return w

@@ -41,7 +41,7 @@ func (c *Cluster) SetRegionTrip(trip time.Duration) (err error) {
 	}
 	for _, n := range c.Layout().Nodes() {
 		content, _ := json.Marshal(&distance{Trip: trip, Home: n.Region, Regions: regions}) // these always encode
-		err = errors.Join(err, os.WriteFile(filepath.Join(c.bundle(n.Name), distanceFile), content, 0o600))
+		err = errors.Join(err, os.WriteFile(filepath.Join(c.nodeDir(n.Name), distanceFile), content, 0o600))
 	}
 	return err
 }
@@ -55,7 +55,7 @@ func (c *Cluster) CutOffRegion(region string) error {
 // CrossedBytes returns how many bytes the running nodes had sent between regions a moment ago.
 func (c *Cluster) CrossedBytes() (total uint64) {
 	for _, n := range c.Layout().Nodes() {
-		content, _ := os.ReadFile(filepath.Join(c.bundle(n.Name), crossedFile)) // a node that has yet to write it counts as zero
+		content, _ := os.ReadFile(filepath.Join(c.nodeDir(n.Name), crossedFile)) // a node that has yet to write it counts as zero
 		bytes, _ := strconv.ParseUint(string(content), 10, 64)
 		total += bytes
 	}
@@ -63,13 +63,13 @@ func (c *Cluster) CrossedBytes() (total uint64) {
 }
 
 // readDistance returns nil if the node's regions are not apart. Otherwise it keeps the crossedFile current from now on.
-func readDistance(bundle string) *distance {
+func readDistance(nodeDir string) *distance {
 	d := new(distance)
-	if content, err := os.ReadFile(filepath.Join(bundle, distanceFile)); err != nil || json.Unmarshal(content, d) != nil {
+	if content, err := os.ReadFile(filepath.Join(nodeDir, distanceFile)); err != nil || json.Unmarshal(content, d) != nil {
 		return nil
 	}
 	go func() {
-		path := filepath.Join(bundle, crossedFile)
+		path := filepath.Join(nodeDir, crossedFile)
 		for range time.Tick(200 * time.Millisecond) {
 			if os.WriteFile(path+".new", strconv.AppendUint(nil, d.crossed.Load(), 10), 0o600) == nil {
 				_ = os.Rename(path+".new", path) // the next tick tries again

@@ -62,10 +62,10 @@ func (c *Cluster) StartEdges(ctx context.Context) error {
 	for name, spec := range c.LocalEdges() {
 		file := c.NewEdge(deploy.EdgeLife, deploy.EdgeRate)
 		file.Listen, file.Metrics, file.Region = spec.Public, spec.Metrics, spec.Region
-		if err := file.Save(c.bundle(name)); err != nil {
+		if err := file.Save(c.nodeDir(name)); err != nil {
 			return err
 		}
-		if err := c.CertifyEdge(c.bundle(name), spec); err != nil {
+		if err := c.CertifyEdge(c.nodeDir(name), spec); err != nil {
 			return err
 		}
 		if err := c.Start(ctx, name); err != nil {

@@ -50,7 +50,7 @@ func TestASealedLogThatIsLostCanLeaveTheClusterFile(t *testing.T) {
 		t.Errorf("the log is put back with no word of the erasure that it missed: %v", err)
 	}
 
-	// A sequencer that answers may be one that was started from its first, empty bundle.
+	// A sequencer that answers may be one that was started from its first, empty node folder.
 	old.Sealed, old.Sequencers = false, sequencers
 	if err := letGo(); err == nil || !strings.Contains(err.Error(), "no sequencers again") {
 		t.Errorf("with its sequencers back, init gave %v", err)

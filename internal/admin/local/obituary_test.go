@@ -15,7 +15,7 @@ func TestANodesLastWordsAreAwaitedAfterItLetsGoOfItsFolder(t *testing.T) {
 	name := r.Layout().Logs[0].Replicas()[0].Name
 	program, err := os.Executable()
 	r.must(err)
-	r.must(os.Symlink(program, filepath.Join(deploy.Bundle(r.Dir, name), "program")))
+	r.must(os.Symlink(program, filepath.Join(deploy.NodeFolder(r.Dir, name), "program")))
 	r.Program = "testdata/slow-to-end"
 	r.must(r.Stop(t.Context(), name))
 	r.must(r.Start(t.Context(), name))

@@ -29,7 +29,7 @@ func (r *rig) giveOverflows(folders map[string]string) {
 func (r *rig) startOnce(name string) error {
 	stopped, stop := context.WithCancel(r.Context())
 	stop()
-	return node.Run(stopped, deploy.Bundle(r.Dir, name), node.Options{})
+	return node.Run(stopped, deploy.NodeFolder(r.Dir, name), node.Options{})
 }
 
 func TestAReplicaRunsOnlyWithItsOwnSecondFolder(t *testing.T) {

@@ -35,7 +35,7 @@ func stoppedCluster(t *testing.T) *rig {
 	return r
 }
 
-func (r *rig) data(n *layout.Node) string { return deploy.Data(deploy.Bundle(r.Dir, n.Name)) }
+func (r *rig) data(n *layout.Node) string { return deploy.Data(deploy.NodeFolder(r.Dir, n.Name)) }
 
 func (r *rig) contents(dir string) map[string]string {
 	all := map[string]string{}
@@ -55,7 +55,7 @@ func (r *rig) refuses(n *layout.Node, data string) {
 	before := r.contents(data)
 	stopped, stop := context.WithCancel(r.Context())
 	stop()
-	err := node.Run(stopped, deploy.Bundle(r.Dir, n.Name), node.Options{Data: data})
+	err := node.Run(stopped, deploy.NodeFolder(r.Dir, n.Name), node.Options{Data: data})
 	if err == nil || !strings.Contains(err.Error(), "is not the data folder of "+n.Name) || !maps.Equal(before, r.contents(data)) {
 		r.Fatalf("%s on %s gave %v, or changed it", n.Name, data, err)
 	}
@@ -79,11 +79,11 @@ func TestANodeRunsOnlyOnItsOwnFolder(t *testing.T) {
 		ours.must(os.CopyFS(moved, os.DirFS(data)))
 		strangers(moved, none)
 
-		// With no mark, as 0.2.0 left it, a folder is known by its bundle.
+		// With no mark, as 0.2.0 left it, a data folder is known by the node folder that holds it.
 		ours.must(os.Remove(filepath.Join(data, "owner")))
 		strangers(data, none)
 
-		// Outside its bundle, it passes only for a node that could have stored the same.
+		// Outside its node's folder, it passes only for a node that could have stored the same.
 		ours.must(os.Remove(filepath.Join(moved, "owner")))
 		strangers(moved, func(n *layout.Node) bool {
 			twin := n == ours.Node(n.Name) && n.Log == owner.Log && n.Partitions == owner.Partitions

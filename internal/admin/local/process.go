@@ -49,16 +49,16 @@ func (c *Cluster) process(name string) string {
 	return name
 }
 
-func (c *Cluster) bundle(name string) string {
+func (c *Cluster) nodeDir(name string) string {
 	if isEdge(name) {
 		return filepath.Join(c.Dir, name)
 	}
-	return deploy.Bundle(c.Dir, c.process(name))
+	return deploy.NodeFolder(c.Dir, c.process(name))
 }
 
 // Data returns a node's data folder.
 func (c *Cluster) Data(name string) string {
-	data := deploy.Data(c.bundle(name))
+	data := deploy.Data(c.nodeDir(name))
 	if n := c.instance(name); n != nil {
 		return deploy.InstanceData(data, n.Log)
 	}
@@ -66,7 +66,7 @@ func (c *Cluster) Data(name string) string {
 }
 
 // LogFile returns the file that a node's messages are appended to.
-func (c *Cluster) LogFile(name string) string { return filepath.Join(c.bundle(name), "node.log") }
+func (c *Cluster) LogFile(name string) string { return filepath.Join(c.nodeDir(name), "node.log") }
 
 // PID returns a node's process, or zero if it is not running.
 func (c *Cluster) PID(name string) int { return node.Holder(c.Data(name)) }
@@ -104,8 +104,8 @@ func (c *Cluster) start(ctx context.Context, name string) error {
 		return err
 	}
 	defer log.Close()
-	cmd := exec.Command(cmp.Or(c.Program, program), "node", "--dir", c.bundle(name))
-	cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), bundleVariable+"="+c.bundle(name)), log, log
+	cmd := exec.Command(cmp.Or(c.Program, program), "node", "--dir", c.nodeDir(name))
+	cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), nodeFolderVariable+"="+c.nodeDir(name)), log, log
 	// A Ctrl-C is for the parent, which stops the nodes in order. Linux shares processors out by
 	// session, so with one each they would leave a parent that generates their load a single share.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: c.Detach, Setpgid: !c.Detach}

@@ -41,7 +41,7 @@ func UpRehearsal(ctx context.Context, dir string, live *deploy.Folder) (*Cluster
 	}
 	err = os.MkdirAll(filepath.Join(dir, deploy.RecoveryDir), 0o700)
 	for _, name := range c.names() {
-		err = errors.Join(err, node.MarkThrowaway(c.bundle(name)))
+		err = errors.Join(err, node.MarkThrowaway(c.nodeDir(name)))
 	}
 	if err == nil {
 		err = c.Start(ctx)

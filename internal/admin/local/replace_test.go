@@ -16,7 +16,7 @@ func TestASuccessorWithAWrongSettingIsReplaced(t *testing.T) {
 	r := up(t, local.Shape{Cells: 1})
 	r.must(r.AddLog(t.Context()))
 	wrong, asMade := r.Layout().Logs[1], t.TempDir()
-	data := deploy.Data(deploy.Bundle(r.Dir, wrong.Sequencers[0].Name))
+	data := deploy.Data(deploy.NodeFolder(r.Dir, wrong.Sequencers[0].Name))
 	r.must(os.CopyFS(asMade, os.DirFS(data)))
 	r.settle()
 	var again *deploy.LogSpec
@@ -30,7 +30,7 @@ func TestASuccessorWithAWrongSettingIsReplaced(t *testing.T) {
 	}))
 	r.settle()
 	r.must(r.Stop(t.Context(), wrong.Sequencers[0].Name))
-	r.must(os.RemoveAll(deploy.Bundle(r.Dir, wrong.Sequencers[0].Name)))
+	r.must(os.RemoveAll(deploy.NodeFolder(r.Dir, wrong.Sequencers[0].Name)))
 	if err := r.Change(func(s *deploy.Spec) { s.Logs[1] = again }); err == nil || !strings.Contains(err.Error(), "a new name") {
 		t.Fatalf("putting it back with no data gave %v", err)
 	}

@@ -17,9 +17,9 @@ import (
 func TestAServerWhoseWholeDiskWentBackTrustsNoDroppedKey(t *testing.T) {
 	r := up(t, local.Shape{Cells: 3})
 	name := r.Layout().Logs[0].Replicas()[0].Name
-	bundle, backup := deploy.Bundle(r.Dir, name), filepath.Join(t.TempDir(), "backup")
+	nodeDir, backup := deploy.NodeFolder(r.Dir, name), filepath.Join(t.TempDir(), "backup")
 	r.must(r.Stop(t.Context(), name))
-	r.must(os.CopyFS(backup, os.DirFS(bundle)))
+	r.must(os.CopyFS(backup, os.DirFS(nodeDir)))
 	leaked := r.Minter().Owner([]byte("bea"), time.Hour)
 	for _, step := range []deploy.Step{deploy.Add, deploy.Switch} {
 		r.must((deploy.Options{AskNodes: true}).RotateTokenKey(r.Dir, step))
@@ -29,8 +29,8 @@ func TestAServerWhoseWholeDiskWentBackTrustsNoDroppedKey(t *testing.T) {
 	// restoreAndSend returns the restored server's refusal of an update.
 	restoreAndSend := func(token string) error {
 		r.must(r.Stop(t.Context(), name))
-		r.must(os.RemoveAll(bundle))
-		r.must(os.CopyFS(bundle, os.DirFS(backup)))
+		r.must(os.RemoveAll(nodeDir))
+		r.must(os.CopyFS(nodeDir, os.DirFS(backup)))
 		r.must(r.Start(t.Context(), name))
 		r.must(r.WaitReady(t.Context(), name))
 		update := kt.UpdateRequest{Label: []byte("bea"), Values: [][]byte{[]byte("\x00keys")}}

@@ -16,11 +16,11 @@ func TestCertificateDoesNotStandInForAToken(t *testing.T) {
 	update := api.Request{Op: api.OpUpdate, Body: []byte("\x00\x03bea\x00\x01\x00\x00\x00\x04\x00key")}
 	search := api.Request{Op: api.OpSearch, Body: []byte("\x00\x05alice\x00")}
 	for node, requests := range map[string][]api.Request{log.Witnesses[0].Name: {update, search}, log.Sequencers[0].Name: {update}} {
-		bundle, err := deploy.Open(deploy.Bundle(r.Dir, node))
+		nodeDir, err := deploy.Open(deploy.NodeFolder(r.Dir, node))
 		r.must(err)
-		t.Cleanup(bundle.Close)
+		t.Cleanup(nodeDir.Close)
 		for _, request := range requests {
-			_, err := protocol.Ask.Call(t.Context(), bundle.Net(), log.Replicas()[0].Name, &protocol.Question{Request: request}, time.Minute)
+			_, err := protocol.Ask.Call(t.Context(), nodeDir.Net(), log.Replicas()[0].Name, &protocol.Question{Request: request}, time.Minute)
 			if !api.Is(err, api.Forbidden) {
 				t.Errorf("%s asked for %s and got %v", node, request.Op, err)
 			}

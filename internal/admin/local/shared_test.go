@@ -102,7 +102,7 @@ func TestASharedServerFollowsTheChainWithNoRestart(t *testing.T) {
 	if !exists(backup) || !exists(archive) {
 		t.Error("the server deleted a file that it had not written")
 	}
-	if strings.Contains(string(must(os.ReadFile(filepath.Join(deploy.Bundle(r.Dir, "lookup-1"), "config/keys.json")))), oldKey) {
+	if strings.Contains(string(must(os.ReadFile(filepath.Join(deploy.NodeFolder(r.Dir, "lookup-1"), "config/keys.json")))), oldKey) {
 		t.Error("the bundle still has the retired log's VRF key")
 	}
 	if found, err := sleeper.Lookup(ctx, []byte("alice")); err != nil || string(found.Value) != fmt.Sprint(r.updates) {
@@ -194,7 +194,7 @@ func TestAnInstanceHasOnlyItsOwnLogsRightsThroughARotation(t *testing.T) {
 	r.alice = r.phone()
 	r.update()
 
-	bundle := must(deploy.Open(deploy.Bundle(r.Dir, "lookup-1")))
+	bundle := must(deploy.Open(deploy.NodeFolder(r.Dir, "lookup-1")))
 	defer bundle.Close()
 	_, asOld, err := bundle.OpenInstance("old")
 	r.must(err)

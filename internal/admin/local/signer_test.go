@@ -154,7 +154,7 @@ func (c *custody) addLog(shape local.Shape, suite kt.Suite) (name string) {
 func (c *custody) startSigners(name string) {
 	log := c.Layout().Log(name)
 	for _, n := range slices.Concat(log.Sequencers, log.Replicas(), c.Layout().Lookups) {
-		c.startSigner(deploy.Bundle(c.Dir, n.Name), n.Role)
+		c.startSigner(deploy.NodeFolder(c.Dir, n.Name), n.Role)
 	}
 }
 
@@ -188,12 +188,12 @@ func (c *custody) failOver(log string) {
 
 func (c *custody) loseSigner(log string) {
 	leader := must(c.Leader(c.Context(), log))
-	c.killSigner(deploy.Bundle(c.Dir, leader))
+	c.killSigner(deploy.NodeFolder(c.Dir, leader))
 	c.awaitOtherLeader(log, leader)
 	if said := fmt.Sprint(c.report().Troubles); !strings.Contains(said, leader+" is having trouble with its signer: no answer") {
 		c.Errorf("status says %s", said)
 	}
-	c.startSigner(deploy.Bundle(c.Dir, leader), layout.Sequencer)
+	c.startSigner(deploy.NodeFolder(c.Dir, leader), layout.Sequencer)
 	c.settle()
 }
 
@@ -217,7 +217,7 @@ func (c *custody) searchDisks() {
 			c.service.checkHeld(keys.Service.Name)
 		}
 		if log.Config().Suite == kt.Ed25519MLDSA44 {
-			key := c.bundle(log.Sequencers[0]).ServiceKey(log)
+			key := c.nodeDir(log.Sequencers[0]).ServiceKey(log)
 			found["ML-DSA"] = holds(disks, must(key.Service.Unwrap(c.Context(), key.Name, key.PostQuantum)))
 		}
 		for kind, isThere := range found {
@@ -228,18 +228,18 @@ func (c *custody) searchDisks() {
 	}
 }
 
-func (c *custody) bundle(n *layout.Node) *deploy.Folder {
-	f := must(deploy.Open(deploy.Bundle(c.Dir, n.Name)))
+func (c *custody) nodeDir(n *layout.Node) *deploy.Folder {
+	f := must(deploy.Open(deploy.NodeFolder(c.Dir, n.Name)))
 	c.Cleanup(f.Close)
 	return f
 }
 
 // checkRoles shows that a replica's signer cannot sign, and times a sequencer's.
 func (c *custody) checkRoles(log *layout.Log) {
-	if _, err := c.bundle(log.Replicas()[0]).ServiceKey(log).Sign(c.Context(), []byte("message"), time.Minute); err == nil {
+	if _, err := c.nodeDir(log.Replicas()[0]).ServiceKey(log).Sign(c.Context(), []byte("message"), time.Minute); err == nil {
 		c.Errorf("a replica of log %s can sign", log.Name)
 	}
-	key, times := c.bundle(log.Sequencers[0]).ServiceKey(log), make([]time.Duration, 100)
+	key, times := c.nodeDir(log.Sequencers[0]).ServiceKey(log), make([]time.Duration, 100)
 	for i := range times {
 		began := time.Now()
 		must(key.Sign(c.Context(), log.Config().HeadMessage(0, kt.Hash{}), time.Minute))

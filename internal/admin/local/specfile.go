@@ -47,7 +47,7 @@ func create(dir string, shape Shape, write writer) error {
 	return err
 }
 
-// Change takes up the cluster file, with an edit, and rewrites the bundles. A node with no address
+// Change takes up the cluster file, with an edit, and rewrites the node folders. A node with no address
 // keeps the one it has, or gets a free port. Running nodes follow within a second. It starts and stops none.
 // If the edit changes anything the file is written afresh, and the one before is kept beside it.
 func (c *Cluster) Change(edit func(*deploy.Spec)) error {

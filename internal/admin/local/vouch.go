@@ -136,7 +136,7 @@ func (c *Cluster) watchLogs(ctx context.Context, judge verdict) error {
 				return err
 			}
 			if vouch && state.Unwitnessed {
-				_ = c.Trail(operator.Operator{Host: host.OS{}, Net: c.Net(), Layout: c.Layout}).Vouch(ctx, log, &state) // a leader that missed it asks again
+				_ = c.ErasureLog(operator.Operator{Host: host.OS{}, Net: c.Net(), Layout: c.Layout}).Vouch(ctx, log, &state) // a leader that missed it asks again
 			}
 		}
 		if err := host.Sleep(ctx, host.OS{}, 10*pollInterval); err != nil {
@@ -159,12 +159,12 @@ func (c *Cluster) witnessesInPlace(log *layout.Log, state *protocol.SequencerSta
 	originals := *state
 	originals.Witnesses = slices.DeleteFunc(slices.Clone(state.Witnesses), func(w protocol.WitnessStanding) bool {
 		signed := time.UnixMilli(int64(state.Timestamp))
-		return !inPlaceSince(deploy.Data(deploy.Bundle(c.Dir, w.Name)), signed, signed.Add(stopTime))
+		return !inPlaceSince(deploy.Data(deploy.NodeFolder(c.Dir, w.Name)), signed, signed.Add(stopTime))
 	})
 	return witnessesAgree(log, &originals)
 }
 
-// followingLag is how far a witness may trail a log that does not reserve its heads.
+// followingLag is how far a witness may lag behind a log that does not reserve its heads.
 const followingLag = 1500 * time.Millisecond
 
 func countWitnesses(state *protocol.SequencerState, counts func(protocol.WitnessStanding) bool) (n int) {

@@ -66,7 +66,7 @@ func (r *Recovery) checkSeal(ctx context.Context, notice *chain.Notice) error {
 	return err
 }
 
-// checkUnrecorded sees to what can change until the target records the notice: its URLs, the trail, and what the old logs hold.
+// checkUnrecorded sees to what can change until the target records the notice: its URLs, the erasure log, and what the old logs hold.
 func (r *Recovery) checkUnrecorded(ctx context.Context, p *plan, filled *progress) error {
 	p.notice.Successor = operator.AsSuccessor(r.Target)
 	if err := r.checkStopped(ctx, p.abandoned...); err != nil {

@@ -15,11 +15,11 @@ import (
 	"keyferry.example/keyferry/kt/chain"
 )
 
-// A fill applies the erasures that the trail has when it begins, and no others. Another can still turn up: the operator
+// A fill applies the erasures that the erasure log has when it begins, and no others. Another can still turn up: the operator
 // waived the witnesses, an earlier release left it in a colleague's folder, or it was tried while the log was dead.
 // The fill's copies are younger than such an erasure, so it does not cover them, and the operator must erase its labels again.
 
-// Basis is what a fill went by. The trail keeps one from before the first copy, another with Ended and FilledBy,
+// Basis is what a fill went by. The erasure log keeps one from before the first copy, another with Ended and FilledBy,
 // and one with Reopened for each cancellation.
 type Basis struct {
 	Log         string       `json:"log"`
@@ -53,10 +53,10 @@ type Basis struct {
 
 func (r *Recovery) now() kt.Timestamp { return kt.Timestamp(r.Host.Now().UnixMilli()) }
 
-// beginBasis notes the trail before a run writes. The copies of an earlier run reflect only what that run had.
+// beginBasis notes the erasure log before a run writes. The copies of an earlier run reflect only what that run had.
 func (r *Recovery) beginBasis(ctx context.Context, p *plan) error {
-	b := Basis{Log: r.Target.Name, ID: r.Target.ID(), Began: r.now(), Erasures: r.Trail.WholeIDs(), Withdrawn: r.Trail.WithdrawnHere(), Unwitnessed: r.Unwitnessed, Stolen: r.Stolen, EndsChecked: true}
-	for _, note := range r.Trail.Bases() {
+	b := Basis{Log: r.Target.Name, ID: r.Target.ID(), Began: r.now(), Erasures: r.ErasureLog.WholeIDs(), Withdrawn: r.ErasureLog.WithdrawnHere(), Unwitnessed: r.Unwitnessed, Stolen: r.Stolen, EndsChecked: true}
+	for _, note := range r.ErasureLog.Bases() {
 		if note.Reopened != "" {
 			b.Follows = append(b.Follows, note.cancellation())
 		}
@@ -75,7 +75,7 @@ func (r *Recovery) beginBasis(ctx context.Context, p *plan) error {
 	if err != nil {
 		return err
 	}
-	return r.Trail.Note(ctx, b)
+	return r.ErasureLog.Note(ctx, b)
 }
 
 // dropped returns the lost logs that come just before a target which nothing has moved to.
@@ -93,7 +93,7 @@ func (r *Recovery) dropped(ctx context.Context, notice *chain.Notice) (names []s
 }
 
 func (r *Recovery) endBasis(ctx context.Context, filledBy kt.Size) error {
-	return r.Trail.Note(ctx, Basis{Log: r.Target.Name, ID: r.Target.ID(), Ended: r.now(), FilledBy: filledBy})
+	return r.ErasureLog.Note(ctx, Basis{Log: r.Target.Name, ID: r.Target.ID(), Ended: r.now(), FilledBy: filledBy})
 }
 
 func intersect(ids, sorted []string) []string {
@@ -103,7 +103,7 @@ func intersect(ids, sorted []string) []string {
 // basisOf puts together what every run that filled a log has noted. Left says that a later recovery has left that log.
 func (r *Recovery) basisOf(log *layout.Log, left bool) (all Basis, found bool, _ error) {
 	all = Basis{Log: log.Name, ID: log.ID()}
-	for _, b := range r.Trail.Bases() {
+	for _, b := range r.ErasureLog.Bases() {
 		if b.ID != all.ID {
 			continue
 		}
@@ -128,7 +128,7 @@ func (r *Recovery) basisOf(log *layout.Log, left bool) (all Basis, found bool, _
 	return r.basisInFolder(log, left)
 }
 
-// outset is the file in which release 0.5.0 listed the trail before its first copy.
+// outset is the file in which release 0.5.0 listed the erasure log before its first copy.
 type outset struct{ erasures []string }
 
 // Code implements wire.Message.
@@ -161,11 +161,11 @@ func (r *Recovery) basisInFolder(log *layout.Log, left bool) (b Basis, found boo
 	return b, err == nil, nil
 }
 
-// NoteEarlierFills puts in the trail what release 0.5.0 noted of its finished fills in this folder,
-// and the end of each fill that release 0.6.0 cancelled half way. The trail must have been gathered.
+// NoteEarlierFills puts in the erasure log what release 0.5.0 noted of its finished fills in this folder,
+// and the end of each fill that release 0.6.0 cancelled half way. The erasure log must have been gathered.
 func (r *Recovery) NoteEarlierFills(ctx context.Context) error {
 	for _, log := range r.Layout().Logs {
-		if slices.ContainsFunc(r.Trail.Bases(), func(b Basis) bool { return b.ID == log.ID() && b.Began > 0 }) {
+		if slices.ContainsFunc(r.ErasureLog.Bases(), func(b Basis) bool { return b.ID == log.ID() && b.Began > 0 }) {
 			continue
 		}
 		b, found, err := r.basisInFolder(log, true)
@@ -173,7 +173,7 @@ func (r *Recovery) NoteEarlierFills(ctx context.Context) error {
 		if err == nil && found && b.FilledBy > 0 {
 			// Its times are unknown. Later ones only make more erasures count as missed, or as older than a copy.
 			b.Began, b.Ended, b.Afterwards = r.now(), r.now(), current.Erasures
-			err = r.Trail.Note(ctx, b)
+			err = r.ErasureLog.Note(ctx, b)
 		}
 		if err != nil {
 			return err
@@ -224,7 +224,7 @@ func (r *Recovery) checkWanted() error {
 		return nil
 	}
 	fills, err := r.fills()
-	givenUp := r.Trail.WithdrawnHere()
+	givenUp := r.ErasureLog.WithdrawnHere()
 	for _, fill := range fills {
 		for _, id := range fill.Withdrawn {
 			if r.Wants(id) && !slices.Contains(givenUp, id) && !r.isLost(fill.Log) {
@@ -246,10 +246,10 @@ const (
 	CompleteRepeat Repeats = true
 )
 
-// Unapplied returns the IDs of the erasures that a recovery lacked, and that have not been repeated. The trail must have been gathered.
+// Unapplied returns the IDs of the erasures that a recovery lacked, and that have not been repeated. The erasure log must have been gathered.
 func (r *Recovery) Unapplied(repeats Repeats) ([]string, error) {
 	fills, err := r.fills()
-	return r.Trail.Missed(fills, repeats), err
+	return r.ErasureLog.Missed(fills, repeats), err
 }
 
 // CheckApplied fails if there are any.

@@ -42,7 +42,7 @@ func (r *Recovery) checkVerdict(ctx context.Context) error {
 	return err
 }
 
-// checkNotCancelled also heeds the trail, which is all that release 0.6.0 told of a cancellation.
+// checkNotCancelled also heeds the erasure log, which is all that release 0.6.0 told of a cancellation.
 func (r *Recovery) checkNotCancelled(ctx context.Context) error {
 	if notice, err := r.readNotice(ctx, chain.TopicRecovery); notice != nil || err != nil {
 		return err
@@ -57,9 +57,9 @@ func (r *Recovery) checkNotCancelled(ctx context.Context) error {
 	return r.checkVerdict(ctx)
 }
 
-// isReopened reports whether the trail says that a log has been reopened since the target's fill began.
+// isReopened reports whether the erasure log says that a log has been reopened since the target's fill began.
 func (r *Recovery) isReopened() bool {
-	return slices.ContainsFunc(r.earlier(), func(log *layout.Log) bool { return reopenedSince(r.Layout(), r.Trail.Bases(), r.Target, log.Name) })
+	return slices.ContainsFunc(r.earlier(), func(log *layout.Log) bool { return reopenedSince(r.Layout(), r.ErasureLog.Bases(), r.Target, log.Name) })
 }
 
 // cancellation names a note of one, for Basis.Follows.
@@ -168,7 +168,7 @@ func (r *Recovery) reopen(ctx context.Context, log *layout.Log) error {
 
 // cancelFills ends every fill of a log after one.
 func (r *Recovery) cancelFills(ctx context.Context, log *layout.Log) error {
-	bases, err := r.Trail.ReadBases(ctx)
+	bases, err := r.ErasureLog.ReadBases(ctx)
 	if err != nil {
 		return err
 	}
@@ -208,7 +208,7 @@ func (r *Recovery) cancelFill(ctx context.Context, log, later *layout.Log, bases
 	if i := slices.IndexFunc(bases, func(b Basis) bool { return b.ID == later.ID() && b.FilledBy > 0 }); i >= 0 {
 		note.Ended, note.FilledBy = bases[i].Ended, bases[i].FilledBy
 	}
-	return r.Trail.Note(ctx, note)
+	return r.ErasureLog.Note(ctx, note)
 }
 
 // outwaitBatches takes a size at which a log has the verdict that cancels its fill, and returns one after which it takes no copy.
@@ -230,7 +230,7 @@ func (r *Recovery) outwaitBatches(ctx context.Context, log *layout.Log, decided 
 // endCancelledFills repeats each cancellation that release 0.6.0 made of an unfinished fill. It noted no end, so every later erasure counted as missed.
 // That stays so while the filled log is silent.
 func (r *Recovery) endCancelledFills(ctx context.Context) error {
-	bases := r.Trail.Bases()
+	bases := r.ErasureLog.Bases()
 	for _, log := range r.Layout().Logs {
 		for _, later := range r.Layout().After(log.Name) {
 			if len(later.Cells) == 0 || !reopenedSince(r.Layout(), bases, later, log.Name) || slices.ContainsFunc(bases, func(b Basis) bool { return b.ID == later.ID() && b.FilledBy > 0 }) {

@@ -21,8 +21,8 @@ import (
 	"keyferry.example/keyferry/kt/chain"
 )
 
-// Trail is the directory's record of erasures. It is asked because a copy may be older than an erasure.
-type Trail interface {
+// ErasureLog is the directory's record of erasures. It is asked because a copy may be older than an erasure.
+type ErasureLog interface {
 	// Gather reads the operator's folder, the running replicas and witnesses, and the folders of some stopped ones. It reports
 	// whether those that answered hold every erasure that succeeded. After a theft it trusts only the operator's folder.
 	Gather(ctx context.Context, folders []host.Disk, stolen bool) (whole bool, _ error)
@@ -68,8 +68,8 @@ type Trail interface {
 // AllErasures stands among Recovery.Erasures for every one that has not been withdrawn.
 const AllErasures = "all"
 
-// gatherTrail reads the trail, from the copies too, and reports whether it is sure to be whole.
-func (r *Recovery) gatherTrail(ctx context.Context) (whole bool, _ error) {
+// gatherErasureLog reads the erasure log, from the copies too, and reports whether it is sure to be whole.
+func (r *Recovery) gatherErasureLog(ctx context.Context) (whole bool, _ error) {
 	var folders []host.Disk
 	for _, log := range r.earlier() {
 		for _, c := range r.Copies[log.Name] {
@@ -81,14 +81,14 @@ func (r *Recovery) gatherTrail(ctx context.Context) (whole bool, _ error) {
 	for _, name := range slices.Sorted(maps.Keys(r.Stopped)) {
 		folders = append(folders, r.Stopped[name])
 	}
-	whole, err := r.Trail.Gather(ctx, folders, r.Stolen)
+	whole, err := r.ErasureLog.Gather(ctx, folders, r.Stolen)
 	if err != nil {
 		return false, err
 	}
-	known := r.Trail.IDs()
+	known := r.ErasureLog.IDs()
 	for _, id := range r.Erasures {
 		if _, found := slices.BinarySearch(known, id); !found && id != AllErasures {
-			return false, api.Errorf(api.Invalid, "the trail has no erasure %q: correct the ID, or put its file in erasures/", id)
+			return false, api.Errorf(api.Invalid, "the erasure log has no erasure %q: correct the ID, or put its file in erasures/", id)
 		}
 	}
 	return whole, nil
@@ -108,16 +108,16 @@ func (r *Recovery) erased(s *source, v survivor, label []byte, record *store.Rec
 	}
 	entry := record.Position(version)
 	for _, later := range s.later {
-		if at, erased := later.erasedAt[string(label)]; erased && !r.Trail.Names(label) && v.timeOf(entry).Before(at) {
-			return !r.Trail.Explains(s.log.Name, label, entry, v.timeOf(entry)) // a mark stands in only for a record that is missing
+		if at, erased := later.erasedAt[string(label)]; erased && !r.ErasureLog.Names(label) && v.timeOf(entry).Before(at) {
+			return !r.ErasureLog.Explains(s.log.Name, label, entry, v.timeOf(entry)) // a mark stands in only for a record that is missing
 		}
 	}
-	return r.Trail.Covers(s.log.Name, label, entry, func() time.Time { return v.timeOf(entry) })
+	return r.ErasureLog.Covers(s.log.Name, label, entry, func() time.Time { return v.timeOf(entry) })
 }
 
 // unasked returns the erasures on whose word alone a version would be destroyed, if all of them failed and the operator has named none.
 func (r *Recovery) unasked(log string, label []byte, entry kt.Position, added time.Time) []string {
-	ids, reached := r.Trail.Attempts(log, label, entry, added)
+	ids, reached := r.ErasureLog.Attempts(log, label, entry, added)
 	if reached || slices.ContainsFunc(ids, r.Wants) {
 		return nil
 	}
@@ -142,7 +142,7 @@ func (r *Recovery) atStake(f *findings, s *source, v survivor, label []byte, rec
 	return last, opens && !isErasure(record, last)
 }
 
-// noteErasedLabel adds a label that the trail names to some findings, with what only the operator can decide about it.
+// noteErasedLabel adds a label that the erasure log names to some findings, with what only the operator can decide about it.
 func (r *Recovery) noteErasedLabel(f *findings, s *source, v survivor, hash epoch.LabelHash, label []byte, record *store.Record) {
 	if last, found := r.atStake(f, s, v, label, record); found {
 		f.unasked = append(f.unasked, r.unasked(s.log.Name, label, record.Position(last), v.timeOf(record.Position(last)))...)
@@ -156,7 +156,7 @@ func (r *Recovery) settledByMove(label []byte, tombstone chain.Tombstone, moved 
 	if next == nil {
 		return false
 	}
-	_, erased := r.Trail.Attempts(next.Name, label, math.MaxInt64, moved) // by its time alone
+	_, erased := r.ErasureLog.Attempts(next.Name, label, math.MaxInt64, moved) // by its time alone
 	return erased || next.Name == r.Target.Name
 }
 
@@ -177,9 +177,9 @@ func (r *Recovery) checkAsked(_ context.Context, p *plan) error {
 	return api.Errorf(api.Invalid, "%s", strings.Join(problems, "\n"))
 }
 
-// checkTrail refuses to copy a moved value that the log before has erased, unless the trail says so. Either an erasure is missing from
-// the trail, or it failed in the later log and was given up. The copies are the same in both cases.
-func (r *Recovery) checkTrail(_ context.Context, p *plan) error {
+// checkErasureLog refuses to copy a moved value that the log before has erased, unless the erasure log says so. Either an erasure is missing from
+// the erasure log, or it failed in the later log and was given up. The copies are the same in both cases.
+func (r *Recovery) checkErasureLog(_ context.Context, p *plan) error {
 	for _, s := range p.sources {
 		before := p.source(s.log.Predecessor)
 		if r.Revive || before == nil {
@@ -200,8 +200,8 @@ func (r *Recovery) checkTrail(_ context.Context, p *plan) error {
 			labels = append(labels, fmt.Sprintf("%q", item.Label))
 		}
 		if len(labels) > 0 {
-			return api.Errorf(api.Invalid, "log %q has erased the values that the copy of %q has for %s, and the trail has no such erasure. "+
-				"If an earlier release made it, put that operator's trail in erasures/. Otherwise erase those labels again, which exits with 3, and name that with --erasure. To serve the values again, say --revive",
+			return api.Errorf(api.Invalid, "log %q has erased the values that the copy of %q has for %s, and the erasure log has no such erasure. "+
+				"If an earlier release made it, put that operator's erasure log in erasures/. Otherwise erase those labels again, which exits with 3, and name that with --erasure. To serve the values again, say --revive",
 				before.log.Name, s.log.Name, strings.Join(labels, ", "))
 		}
 	}
@@ -245,7 +245,7 @@ func (r *Recovery) remakeErasures(_ context.Context, p *plan) error {
 func (r *Recovery) erasedIn(log string, final kt.Size, sources []*source) (erasedLabels []erasedLabel) {
 	for _, s := range sources {
 		for _, l := range s.erasedLabels {
-			if r.Trail.Covers(log, l.label, final.Last(), func() time.Time { return l.arrived }) || r.Trail.Withholds(log, l.label, final) {
+			if r.ErasureLog.Covers(log, l.label, final.Last(), func() time.Time { return l.arrived }) || r.ErasureLog.Withholds(log, l.label, final) {
 				erasedLabels = append(erasedLabels, l)
 			}
 		}

@@ -10,7 +10,7 @@ import (
 	"keyferry.example/keyferry/kt/chain"
 )
 
-// beyond is what the witnesses, the copies and the trail know of the heads that a source's end lacks.
+// beyond is what the witnesses, the copies and the erasure log know of the heads that a source's end lacks.
 type beyond struct {
 	heads   kt.Size // how many follow the end
 	updates bool    // one of them, or a head on another branch, may have saved an update
@@ -48,7 +48,7 @@ func (r *Recovery) lookBeyond(ctx context.Context, s *source) beyond {
 		updates = updates || len(state.Fork) > 0
 	}
 	// If every node was restored, only the operator's folder knows better. It has sizes alone, and may have any if it cannot be read.
-	if known, err := r.Trail.LastHead(s.log, s.reaching().Log().Entry(s.end.Size.Last()).Timestamp); known > last || err != nil {
+	if known, err := r.ErasureLog.LastHead(s.log, s.reaching().Log().Entry(s.end.Size.Last()).Timestamp); known > last || err != nil {
 		last, updates = max(last, known), true
 	}
 	return beyond{last - s.end.Size, updates}
@@ -94,7 +94,7 @@ func (r *Recovery) checkLatest(ctx context.Context, s *source) error {
 
 // checkEarlierEnds stands in for checkLatest if an earlier release, which had no such check, has filled the target.
 func (r *Recovery) checkEarlierEnds(ctx context.Context, p *plan, filled *progress) error {
-	if slices.ContainsFunc(r.Trail.Bases(), func(b Basis) bool { return b.ID == r.Target.ID() && b.EndsChecked }) {
+	if slices.ContainsFunc(r.ErasureLog.Bases(), func(b Basis) bool { return b.ID == r.Target.ID() && b.EndsChecked }) {
 		return nil
 	}
 	for _, log := range r.among(p.abandoned) {
@@ -118,7 +118,7 @@ func (r *Recovery) checkEarlierEnds(ctx context.Context, p *plan, filled *progre
 // checkStillLossless refuses to go on with a fill that took itself to lose nothing, once a log has signed a later head. Its copies
 // take rows with no conflict, and that head may hold a revision or an erasure which would have refused one.
 func (r *Recovery) checkStillLossless(ctx context.Context, p *plan) error {
-	if !slices.ContainsFunc(r.Trail.Bases(), func(b Basis) bool { return b.ID == r.Target.ID() && b.Lossless }) {
+	if !slices.ContainsFunc(r.ErasureLog.Bases(), func(b Basis) bool { return b.ID == r.Target.ID() && b.Lossless }) {
 		return nil
 	}
 	for _, log := range r.among(p.abandoned) {

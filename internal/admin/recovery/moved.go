@@ -17,7 +17,7 @@ import (
 )
 
 // A move goes on beside an erasure that fails or is killed. Its copy of a value is then younger than the erasure,
-// so the trail's times do not cover it. Such a copy is judged by the version that it was made from.
+// so the erasure log's times do not cover it. Such a copy is judged by the version that it was made from.
 
 // tracesAtOnce bounds the labels that a sealed log's replicas are asked about side by side.
 const tracesAtOnce = 16
@@ -76,7 +76,7 @@ func (r *Recovery) traceCopies(ctx context.Context, p *plan) error {
 // firstValuesIn leaves out a fill's copies, since an erasure that a fill lacked has to be repeated.
 func (r *Recovery) firstValuesIn(s *source) (firsts []firstValue, _ error) {
 	for _, l := range s.erasedLabels {
-		if len(r.Trail.Incomplete(l.label)) == 0 {
+		if len(r.ErasureLog.Incomplete(l.label)) == 0 {
 			continue
 		}
 		var record store.Record
@@ -97,7 +97,7 @@ func (r *Recovery) firstValuesIn(s *source) (firsts []firstValue, _ error) {
 
 // judgeCopy reports whether an erasure covers a first value's original. The operator is then asked, since none has reached the copy.
 func (r *Recovery) judgeCopy(s *source, a firstValue, log *layout.Log, o original) bool {
-	ids, _ := r.Trail.Attempts(log.Name, a.label, o.entry, o.added)
+	ids, _ := r.ErasureLog.Attempts(log.Name, a.label, o.entry, o.added)
 	if a.current && !slices.ContainsFunc(ids, r.Wants) {
 		s.unasked = append(s.unasked, ids...)
 	}
@@ -186,7 +186,7 @@ func (r *Recovery) readLastValue(ctx context.Context, log *layout.Log, label []b
 func (r *Recovery) checkTraced(s *source, untraced []firstValue) error {
 	var labels, ids []string
 	for _, a := range untraced {
-		atStake := slices.DeleteFunc(r.Trail.Incomplete(a.label), func(id string) bool { return !r.Wants(id) && (!a.silent || r.Trail.IsComplete(id)) })
+		atStake := slices.DeleteFunc(r.ErasureLog.Incomplete(a.label), func(id string) bool { return !r.Wants(id) && (!a.silent || r.ErasureLog.IsComplete(id)) })
 		if a.current && !r.Revive && !r.KeepUntraced && len(atStake) > 0 {
 			labels, ids = append(labels, string(a.label)), append(ids, atStake...)
 		}
@@ -196,7 +196,7 @@ func (r *Recovery) checkTraced(s *source, untraced []firstValue) error {
 	}
 	var reasons []string
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(ids))) {
-		if r.Trail.IsComplete(id) {
+		if r.ErasureLog.IsComplete(id) {
 			reasons = append(reasons, "Erasure "+id+" is recorded as complete, so the values are later ones unless a thief made that record.")
 		} else {
 			reasons = append(reasons, "Erasure "+id+" did not complete, so the values may be the ones that it was meant for.")

@@ -58,7 +58,7 @@ func (r *Recovery) Publish(ctx context.Context, notice *chain.Notice) ([]byte, e
 		return nil, err
 	}
 	if before == nil {
-		if err := r.Trail.Note(ctx, Basis{Log: r.Target.Name, ID: r.Target.ID(), Recorded: r.now()}); err != nil {
+		if err := r.ErasureLog.Note(ctx, Basis{Log: r.Target.Name, ID: r.Target.ID(), Recorded: r.now()}); err != nil {
 			return nil, err
 		}
 	}
@@ -75,9 +75,9 @@ func (r *Recovery) Publish(ctx context.Context, notice *chain.Notice) ([]byte, e
 	return encoded, r.publisher().Publish(r.Archive, files...)
 }
 
-// checkSinceFill refuses to record a notice if an erasure has been tried, or has turned up, since the fill read the trail.
+// checkSinceFill refuses to record a notice if an erasure has been tried, or has turned up, since the fill read the erasure log.
 func (r *Recovery) checkSinceFill(ctx context.Context) error {
-	if _, err := r.gatherTrail(ctx); err != nil {
+	if _, err := r.gatherErasureLog(ctx); err != nil {
 		return err
 	}
 	return cmp.Or(r.checkNotCancelled(ctx), r.CheckApplied(AnyRepeat))

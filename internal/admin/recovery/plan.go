@@ -21,7 +21,7 @@ type plan struct {
 	sources   []*source // newest first
 	abandoned []string  // the logs whose nodes are to go
 	notice    *chain.Notice
-	erasures  []protocol.Item // the records of sealed logs' erasures that the audit trail calls for
+	erasures  []protocol.Item // the records of sealed logs' erasures that the erasure log calls for
 	unasked   []string        // the IDs of failed erasures that alone call for one of those
 	heads     []byte          // the target's record of the ends, unless it has none to take
 	repeated  bool            // an earlier run has written to the target
@@ -48,7 +48,7 @@ func (p *plan) source(log string) *source {
 // plan makes every check that needs no write. The plan is to be closed even if it fails.
 func (r *Recovery) plan(ctx context.Context, filling *chain.Notice) (*plan, error) {
 	p := &plan{filling: filling, notice: &chain.Notice{Stolen: r.Stolen, Successor: operator.AsSuccessor(r.Target)}}
-	for _, step := range []func(context.Context, *plan) error{r.recall, r.findEnds, r.endStrangers, r.weighAttempts, r.checkFits, r.traceCopies, r.remakeErasures, r.checkAsked, r.checkSpared, r.checkTrail, r.findSuperseded} {
+	for _, step := range []func(context.Context, *plan) error{r.recall, r.findEnds, r.endStrangers, r.weighAttempts, r.checkFits, r.traceCopies, r.remakeErasures, r.checkAsked, r.checkSpared, r.checkErasureLog, r.findSuperseded} {
 		if err := step(ctx, p); err != nil {
 			return p, err
 		}

@@ -49,7 +49,7 @@ func (h *reached) Code(c *wire.Codec) {
 
 // premises is what a fill went by, for a later run to compare. Releases up to 0.4.0 kept none, so it has a file of its own.
 type premises struct {
-	erasures []string // the IDs of those in the trail, if release 0.5.0 made the fill; a Basis has them now
+	erasures []string // the IDs of those in the erasure log, if release 0.5.0 made the fill; a Basis has them now
 	chosen   []string // the logs whose heads the operator gave
 	copies   []string // the last head of each
 }

@@ -49,12 +49,12 @@ type Recovery struct {
 	Heads  map[string]Head
 	Lost   []string
 
-	Shipped   []byte   // the latest notice that the operator's folder has published, if any
-	Earlier   [][]byte // those before it, oldest first
-	Trail     Trail
-	Erasures  []string                                     // the IDs of those in it that failed or may be a thief's, and that the operator wants
-	Revive    bool                                         // keep the moved values that the log before has erased, and that no erasure in it covers
-	Placement func(log string) (epoch.PlacementKey, error) // asked only for a sealed log with erasures
+	Shipped    []byte   // the latest notice that the operator's folder has published, if any
+	Earlier    [][]byte // those before it, oldest first
+	ErasureLog ErasureLog
+	Erasures   []string                                     // the IDs of those in it that failed or may be a thief's, and that the operator wants
+	Revive     bool                                         // keep the moved values that the log before has erased, and that no erasure in it covers
+	Placement  func(log string) (epoch.PlacementKey, error) // asked only for a sealed log with erasures
 	// KeepUntraced is the part of Revive that keeps a moved value whose age no log shows. No log has erased such a value.
 	KeepUntraced bool
 
@@ -110,7 +110,7 @@ func (r *Recovery) prepare(ctx context.Context, running bool) (*progress, *plan,
 	}
 	whole := false
 	if err == nil {
-		whole, err = r.gatherTrail(ctx)
+		whole, err = r.gatherErasureLog(ctx)
 	}
 	if err == nil && running {
 		err = r.checkNotCancelled(ctx)
@@ -157,7 +157,7 @@ func (r *Recovery) copyAll(ctx context.Context, plan *plan, p *progress) error {
 			return err
 		}
 	}
-	if err := r.carryErasures(ctx, "recording the trail's erasures", plan.erasures); err != nil {
+	if err := r.carryErasures(ctx, "recording the erasure log's erasures", plan.erasures); err != nil {
 		return err
 	}
 	if err := r.noteLostRows(ctx, plan); err != nil {
@@ -255,7 +255,7 @@ func (r *Recovery) commitTo(ctx context.Context, heads []byte, p *progress) erro
 func (r *Recovery) begunAsTheft(p *plan, recorded *chain.Notice) bool {
 	var inherited chain.Notice
 	p.past.bequeath(&inherited)
-	return recorded.Stolen && !inherited.Stolen || slices.ContainsFunc(r.Trail.Bases(), func(b Basis) bool { return b.ID == r.Target.ID() && b.Stolen })
+	return recorded.Stolen && !inherited.Stolen || slices.ContainsFunc(r.ErasureLog.Bases(), func(b Basis) bool { return b.ID == r.Target.ID() && b.Stolen })
 }
 
 func (r *Recovery) errOtherHeads(ends []chain.End, stolen bool) error {

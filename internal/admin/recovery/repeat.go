@@ -40,7 +40,7 @@ type Repeat struct {
 	Unsparable [][]byte
 }
 
-// PlanRepeat plans the repeat of some labels' erasures. The trail must have been read.
+// PlanRepeat plans the repeat of some labels' erasures. The erasure log must have been read.
 func (r *Recovery) PlanRepeat(ctx context.Context, labels [][]byte) (*Repeat, error) {
 	fills, err := r.fills()
 	if err != nil {
@@ -106,7 +106,7 @@ type labelRepeat struct {
 
 // plan takes the i-th label, and its greatest version in each log.
 func (p *repeatPlanner) plan(ctx context.Context, i int, label []byte, greatest []*kt.Found) (l labelRepeat, err error) {
-	missed := slices.DeleteFunc(p.Trail.MissedOf(label, p.fills), func(e LateErasure) bool { return e.Redundant })
+	missed := slices.DeleteFunc(p.ErasureLog.MissedOf(label, p.fills), func(e LateErasure) bool { return e.Redundant })
 	if len(missed) > 0 {
 		l.later = p.mayFollowFill(i, missed, greatest)
 	} else if l.later, err = p.hasUncoveredValue(ctx, label, greatest); err != nil {
@@ -150,7 +150,7 @@ func (p *repeatPlanner) hasUncoveredValue(ctx context.Context, label []byte, gre
 			origin--
 		}
 		last, err := p.readLastValue(ctx, p.logs[origin], label, greatest[origin])
-		if err != nil || !p.Trail.GivesUp(p.logs[origin].Name, label, last.entry, last.added) {
+		if err != nil || !p.ErasureLog.GivesUp(p.logs[origin].Name, label, last.entry, last.added) {
 			return true, err
 		}
 	}
@@ -160,7 +160,7 @@ func (p *repeatPlanner) hasUncoveredValue(ctx context.Context, label []byte, gre
 // checkSoleHome fails if labels may live in a log before the one that was filled. The rest of this file reads only the filled
 // log and those after it, so it would take a stale copy for a label's current value.
 func (r *Recovery) checkSoleHome(ctx context.Context, fill Basis) error {
-	of := &Recovery{Operator: r.Operator, Target: r.Layout().Log(fill.Log), Trail: r.Trail}
+	of := &Recovery{Operator: r.Operator, Target: r.Layout().Log(fill.Log), ErasureLog: r.ErasureLog}
 	cancelled := api.Errorf(api.Invalid, "the recovery to log %q was cancelled, so its copies do not show which values are later. "+
 		"Erase the labels that are to go with --including-later. To keep the others' current values, run 'keyferry erasures --withdraw ID'. "+
 		"Their earlier values then stay readable, unless you first stop the logs and fill a further one with 'keyferry recover --erasure ID'", fill.Log)
@@ -211,7 +211,7 @@ func (r *Recovery) isLater(ctx context.Context, fill Basis, origin *layout.Log, 
 	switch {
 	case err != nil:
 		return false, err
-	case r.Trail.GivesUp(origin.Name, label, last.entry, last.added) && r.Trail.Covers(origin.Name, label, last.entry, func() time.Time { return last.added }):
+	case r.ErasureLog.GivesUp(origin.Name, label, last.entry, last.added) && r.ErasureLog.Covers(origin.Name, label, last.entry, func() time.Time { return last.added }):
 		return false, nil
 	case last.version > 0:
 		return true, nil

@@ -15,7 +15,7 @@ import (
 // noteLostRows comes before any copy. If entries may be lost, it records that in the target, and has the copies say so too.
 func (r *Recovery) noteLostRows(ctx context.Context, p *plan) error {
 	if len(r.Lost) == 0 && !r.Stolen && !slices.ContainsFunc(p.abandoned, func(log string) bool { return !r.isComplete(ctx, p.source(log)) }) {
-		return r.Trail.Note(ctx, Basis{Log: r.Target.Name, ID: r.Target.ID(), Lossless: true})
+		return r.ErasureLog.Note(ctx, Basis{Log: r.Target.Name, ID: r.Target.ID(), Lossless: true})
 	}
 	for _, s := range p.sources {
 		s.losesRows = true
@@ -47,16 +47,16 @@ func (r *Recovery) publicationOfCopy(s *source, v survivor, label []byte, record
 	}
 }
 
-// erasedSince is store.Record.ErasedSince, but it also counts the erasures that only the trail shows.
+// erasedSince is store.Record.ErasedSince, but it also counts the erasures that only the erasure log shows.
 func (r *Recovery) erasedSince(s *source, v survivor, label []byte, record *store.Record, published epoch.Publication) bool {
 	version, _ := published.Version()
 	switch {
 	case record.ErasedSince(published):
 		return true
 	case published.Versions == 0 && s.log.Predecessor != "": // an earlier release's move or a thief's row may have dropped a mark
-		return r.Trail.Names(label)
+		return r.ErasureLog.Names(label)
 	default:
-		return int(version) < record.Count()-1 && r.Trail.Names(label) && r.erased(s, v, label, record, version)
+		return int(version) < record.Count()-1 && r.ErasureLog.Names(label) && r.erased(s, v, label, record, version)
 	}
 }
 

@@ -21,7 +21,7 @@ import (
 type Copy struct {
 	Name   string // for messages
 	Disk   host.Disk
-	Found  bool  // in a bundle, and not named by the operator
+	Found  bool  // in a node folder, and not named by the operator
 	Backup bool  // the operator's backup, whose head is known to be an earlier one
 	Busy   error // why it is not to be opened now, as when a node is running on it
 	Damage error // of the parts that a backup could not give

@@ -15,12 +15,12 @@ import (
 )
 
 // A partition is read from its latest copy, which lacks any value that was erased after the end. That erasure may be a thief's,
-// or withdrawn. So if an earlier copy has the value, the trail decides its fate, just as if only that copy had been given.
+// or withdrawn. So if an earlier copy has the value, the erasure log decides its fate, just as if only that copy had been given.
 
 // sparedValue is a label's last value as of the end, from a copy that had not taken its erasure.
 type sparedValue struct {
 	epoch.OpenedValue
-	unexplained bool // the trail has no such erasure
+	unexplained bool // the erasure log has no such erasure
 }
 
 // spare looks in the other copies for a value that the holder has lost. Only a record of an erasure accounts for that loss.
@@ -36,7 +36,7 @@ func (r *Recovery) spare(f *findings, s *source, holder survivor, hash epoch.Lab
 	if _, _, opens := record.Value(last); opens {
 		return
 	}
-	explained := r.Trail.Explains(s.log.Name, label, record.Position(last), holder.timeOf(record.Position(last))) || r.Trail.Withholds(s.log.Name, label, holder.Head().Size())
+	explained := r.ErasureLog.Explains(s.log.Name, label, record.Position(last), holder.timeOf(record.Position(last))) || r.ErasureLog.Withholds(s.log.Name, label, holder.Head().Size())
 	for _, v := range f.soundSpares(s, s.log.PartitionBits.OfLabel(hash)) {
 		var other store.Record
 		if v.Label(hash, s.end.Size, &other) == nil && int(last) < other.Count() {
@@ -97,7 +97,7 @@ func (r *Recovery) checkSpared(_ context.Context, p *plan) error {
 			}
 		}
 		if len(labels) > 0 {
-			return api.Errorf(api.Invalid, "one copy of log %q has erased the values that another has for %s, and the trail has no such erasure, so it may be a thief's. "+
+			return api.Errorf(api.Invalid, "one copy of log %q has erased the values that another has for %s, and the erasure log has no such erasure, so it may be a thief's. "+
 				"If it is yours, erase those labels again, which exits with 3, and name that with --erasure. To keep the values, say --revive", s.log.Name, strings.Join(labels, ", "))
 		}
 	}

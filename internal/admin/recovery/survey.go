@@ -32,13 +32,13 @@ type findings struct {
 	filledFrom kt.Position       // the entry of that record
 
 	erasures     []protocol.Item        // its records of sealed logs' erasures
-	withheld     protocol.Erasures      // if it is sealed, its own labels that the audit trail covers
+	withheld     protocol.Erasures      // if it is sealed, its own labels that the erasure log covers
 	erasedAt     map[string]time.Time   // when it erased each label that is void, which holds for the earlier logs too
 	emptied      map[string]bool        // the labels whose values it has erased since they moved on
 	spared       map[string]sparedValue // by label
 	sound        []survivor             // see soundSpares
 	vanished     []string               // labels whose last value no copy has, with no sign of an erasure
-	erasedLabels []erasedLabel          // its labels that the audit trail names
+	erasedLabels []erasedLabel          // its labels that the erasure log names
 	unasked      []string               // the IDs of failed erasures that alone would destroy a value of its
 }
 
@@ -136,11 +136,11 @@ func (r *Recovery) survey(s *source, v survivor, p epoch.Partition) (*findings, 
 					found.movedOn[string(label)] = true
 				}
 			}
-			if r.spare(found, s, v, hash, label, record); !r.Trail.Names(label) {
+			if r.spare(found, s, v, hash, label, record); !r.ErasureLog.Names(label) {
 				return
 			}
 			r.noteErasedLabel(found, s, v, hash, label, record)
-			if sealed && last > 0 && (r.erased(s, v, label, record, last-1) || r.Trail.Withholds(s.log.Name, label, s.end.Size)) {
+			if sealed && last > 0 && (r.erased(s, v, label, record, last-1) || r.ErasureLog.Withholds(s.log.Name, label, s.end.Size)) {
 				found.withheld = append(found.withheld, hash)
 			}
 		}

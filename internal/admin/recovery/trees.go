@@ -69,11 +69,11 @@ func (r *Recovery) findTrees(ctx context.Context, t *trees, notice *chain.Notice
 }
 
 // GaveUpTree reports whether a published recovery has left a log that it did not read, as the operator said with --lost.
-// The trail must have been gathered.
+// The erasure log must have been gathered.
 func (r *Recovery) GaveUpTree(log *layout.Log) bool {
 	return slices.ContainsFunc(append(slices.Clip(r.Earlier), r.Shipped), func(encoded []byte) bool {
 		n, err := chain.ParseNotice(encoded)
-		return err == nil && slices.ContainsFunc(r.Trail.Bases(), func(b Basis) bool {
+		return err == nil && slices.ContainsFunc(r.ErasureLog.Bases(), func(b Basis) bool {
 			return b.ID == successorOf(n) && slices.Contains(b.Abandoned, log.Name) && !slices.Contains(b.Read, log.Name)
 		})
 	})

@@ -21,7 +21,7 @@ func (r *Recovery) checkVouches(p *plan) error {
 	if r.Gathered || r.Unwitnessed || r.Stopped != nil || len(p.sources) == 0 {
 		return nil
 	}
-	for _, v := range r.Trail.Vouches() {
+	for _, v := range r.ErasureLog.Vouches() {
 		log := r.Layout().LogWithID(v.Log)
 		if log != nil && (slices.Contains(p.abandoned, log.Name) || slices.ContainsFunc(p.sources, func(s *source) bool { return s.log.Name == log.Name })) {
 			return api.Errorf(api.Invalid, "an operator vouched for log %q at head %d, of %s. If it had been restored, its nodes have forgotten the erasures made between that head and the restore. "+

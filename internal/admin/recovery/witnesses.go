@@ -84,7 +84,7 @@ func lackingMajority(log *layout.Log, states []*protocol.WitnessState) (names []
 // needWitnesses fails unless most witnesses of each abandoned log answer. The operator may waive that, or say that the log is lost.
 // Once the target is full, the waiver under which it was filled still holds.
 func (r *Recovery) needWitnesses(ctx context.Context, p *plan, ask func(context.Context, *layout.Log) ([]*protocol.WitnessState, error)) error {
-	waived := r.Unwitnessed || p.heads == nil && slices.ContainsFunc(r.Trail.Bases(), func(b Basis) bool { return b.ID == r.Target.ID() && b.Unwitnessed })
+	waived := r.Unwitnessed || p.heads == nil && slices.ContainsFunc(r.ErasureLog.Bases(), func(b Basis) bool { return b.ID == r.Target.ID() && b.Unwitnessed })
 	for _, log := range r.among(p.abandoned) {
 		states, err := ask(ctx, log)
 		if err != nil {
@@ -145,7 +145,7 @@ func (r *Recovery) among(names []string) []*layout.Log {
 	return slices.DeleteFunc(slices.Clone(r.earlier()), func(log *layout.Log) bool { return !slices.Contains(names, log.Name) })
 }
 
-// checkWhole refuses to copy values while an erasure of one may be missing from the trail.
+// checkWhole refuses to copy values while an erasure of one may be missing from the erasure log.
 // A trial cluster is one folder, all of which has been read, so only a backup that the operator names is in doubt there.
 func (r *Recovery) checkWhole(p *plan, whole bool) error {
 	if r.Unwitnessed {

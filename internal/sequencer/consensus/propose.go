@@ -8,12 +8,12 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
-// bundleBytes is the size at which a bundle waits for no more, since its bytes cost more than its round.
-const bundleBytes = 256 << 10
+// batchBytes is the size at which a batch waits for no more, since its bytes cost more than its round.
+const batchBytes = 256 << 10
 
-// bundle is the proposals that will share the next round of Raft. A round costs every sequencer a
+// proposalBatch holds the proposals that will share the next round of Raft. A round costs every sequencer a
 // sync, and the leader several calls for each follower, however little it carries.
-type bundle struct {
+type proposalBatch struct {
 	entries []*pb.Entry
 	bytes   int
 }
@@ -24,11 +24,11 @@ func (r *Reign[Result]) Propose(ctx context.Context, command []byte, linger time
 	serial, first := r.serials.Add(1), false
 	entry := &pb.Entry{Data: append(binary.AppendUvarint(nil, serial), command...)}
 	w := r.request(serial, func() {
-		r.bundle = bundle{append(r.bundle.entries, entry), r.bundle.bytes + len(command)}
-		if linger == 0 || r.bundle.bytes >= bundleBytes {
+		r.batch = proposalBatch{append(r.batch.entries, entry), r.batch.bytes + len(command)}
+		if linger == 0 || r.batch.bytes >= batchBytes {
 			r.startRound()
 		}
-		first = len(r.bundle.entries) == 1
+		first = len(r.batch.entries) == 1
 	})
 	if first && r.node.env.Host.Wait(ctx, w.done, linger) != nil {
 		r.node.drive(r.startRound)
@@ -39,10 +39,10 @@ func (r *Reign[Result]) Propose(ctx context.Context, command []byte, linger time
 	return w.result, nil
 }
 
-// startRound hands the bundle to Raft. The caller holds the node's mutex.
+// startRound hands the batch to Raft. The caller holds the node's mutex.
 func (r *Reign[Result]) startRound() {
-	n, entries := r.node, r.bundle.entries
-	r.bundle = bundle{}
+	n, entries := r.node, r.batch.entries
+	r.batch = proposalBatch{}
 	if n.reign != r || len(entries) == 0 {
 		return
 	}

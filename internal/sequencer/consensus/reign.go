@@ -22,7 +22,7 @@ type Reign[Result any] struct {
 	applied uint64 // the last index of this term that the machine has applied, or zero
 	waiters map[uint64]*waiter[Result]
 	cancel  context.CancelFunc
-	bundle  bundle
+	batch   proposalBatch
 
 	lag         lag
 	diskLag     diskLag

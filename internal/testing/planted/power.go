@@ -15,7 +15,7 @@ func (b Bug) LosingPower() Bug {
 			return &osFile{File: f}, nil`},
 		{"internal/host/os.go", "type osFile struct {", syncedLengths + "type osFile struct {"},
 		{"internal/admin/local/child.go", `"syscall"`, `"syscall"; "keyferry.example/keyferry/internal/host"; "keyferry.example/keyferry/internal/admin/deploy"`},
-		{"internal/admin/local/child.go", "w := newWiring(bundle)", "host.LoseUnsynced(deploy.Data(bundle), bundle); w := newWiring(bundle)"},
+		{"internal/admin/local/child.go", "w := newWiring(nodeDir)", "host.LoseUnsynced(deploy.Data(nodeDir), nodeDir); w := newWiring(nodeDir)"},
 	}, b.Edits...)
 	return b
 }

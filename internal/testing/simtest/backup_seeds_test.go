@@ -179,7 +179,7 @@ func (v *vault) read(use func(*backups.Summary, map[string][]recovery.Copy)) {
 	}
 	copies, release, err := reader.Copies(ctx, v.Layout, v.Layout.Logs)
 	defer release()
-	if err == nil { // which only a recovery from a theft may read, and which the trail must then keep erased
+	if err == nil { // which only a recovery from a theft may read, and which the erasure log must then keep erased
 		err = reader.AddErased(ctx, v.Layout, copies)
 	}
 	for _, copied := range copies {

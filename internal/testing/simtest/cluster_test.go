@@ -130,7 +130,7 @@ func (c *cluster) keepVouching() {
 			if state.Unwitnessed && !c.unattended && (!c.truthful || state.Head.Size == c.oracle.last[log.Name]) {
 				if c.vouchesFrom != nil {
 					c.vouchedFor = append(c.vouchedFor, fmt.Sprintf("%q at head %d,", log.Name, state.Head.Size))
-					c.vouchesFrom().Trail(c.operator).Vouch(ctx, log, state)
+					c.vouchesFrom().ErasureLog(c.operator).Vouch(ctx, log, state)
 				} else {
 					protocol.Vouch.Call(ctx, c.Operator.Net, leader, &state.Head.Size, time.Second)
 				}

@@ -67,25 +67,25 @@ func (c *cluster) overwrite(label, value string) error {
 func (c *cluster) recordUnsentErasure(folder *deploy.Folder, label string) bool {
 	o := c.operator
 	o.Host, o.Net = skewedHost{o.Host, time.Hour}, watched{o.Net, func(string, *protocol.Puts) error { return errFillKilled }}
-	entry, _, _ := folder.Trail(o).Erase(ctx, [][]byte{[]byte(label)}, "", context.Cause)
+	entry, _, _ := folder.ErasureLog(o).Erase(ctx, [][]byte{[]byte(label)}, "", context.Cause)
 	return !slices.ContainsFunc(entry.Logs, func(l operator.LogErasure) bool { return entry.Sizes[l.Log] == 0 })
 }
 
 // eraseOrRepeat is `keyferry erase`, with --sparing-later for a repeat.
 func (c *cluster) eraseOrRepeat(folder *deploy.Folder, label string) error {
-	trail, labels := folder.Trail(c.operator), [][]byte{[]byte(label)}
-	if _, err := trail.Browse(ctx); err != nil {
+	erasureLog, labels := folder.ErasureLog(c.operator), [][]byte{[]byte(label)}
+	if _, err := erasureLog.Browse(ctx); err != nil {
 		return err
 	}
-	if trail.Repeats(labels[0], false, "") {
-		repeat, err := (&recovery.Recovery{Operator: c.operator, Trail: trail, State: sim.NewDisk(0)}).PlanRepeat(ctx, labels)
+	if erasureLog.Repeats(labels[0], false, "") {
+		repeat, err := (&recovery.Recovery{Operator: c.operator, ErasureLog: erasureLog, State: sim.NewDisk(0)}).PlanRepeat(ctx, labels)
 		if err != nil {
 			return err
 		} else if len(repeat.Unsparable) > 0 {
 			return api.Errorf(api.Unfinished, "the label is moving")
 		}
-		trail.Spared = repeat.Spared
+		erasureLog.Spared = repeat.Spared
 	}
-	_, _, err := trail.Erase(ctx, labels, "", context.Cause)
+	_, _, err := erasureLog.Erase(ctx, labels, "", context.Cause)
 	return err
 }

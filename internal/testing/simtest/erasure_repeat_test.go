@@ -60,15 +60,15 @@ func repeatErasure(t *testing.T, story string) {
 	}
 	before, during, _ := strings.Cut(story, "|")
 	play(before)
-	job, trail, alice := r.job(""), r.folder.Trail(r.operator), asBytes([]string{"alice"})
-	r.need(second(job.Trail.Gather(ctx, nil, false)))
+	job, erasureLog, alice := r.job(""), r.folder.ErasureLog(r.operator), asBytes([]string{"alice"})
+	r.need(second(job.ErasureLog.Gather(ctx, nil, false)))
 	repeat, err := job.PlanRepeat(ctx, alice)
 	if r.need(err); len(repeat.Later) > 0 != strings.Contains(before, "save") || len(repeat.Unsparable) > 0 {
 		t.Fatalf("the plan has the later values %s, and cannot spare %s", repeat.Later, repeat.Unsparable)
 	}
 	play(during)
-	trail.Spared = repeat.Spared
-	_, erasure, err := trail.Erase(ctx, alice, "", context.Cause)
+	erasureLog.Spared = repeat.Spared
+	_, erasure, err := erasureLog.Erase(ctx, alice, "", context.Cause)
 	saved := strings.Contains(story, "save")
 	if r.need(err); erasure.Kept[0] != saved {
 		t.Errorf("the repeat says that it kept a value: %v", erasure.Kept[0])
@@ -106,20 +106,20 @@ func TestAnErasureThatCouldNotReadTheRecordDestroysNoLaterValue(t *testing.T) {
 			r.set("alice", "later")
 			r.Sleep(time.Second)
 			colleague := r.colleague()
-			trail := colleague.Trail(r.operator)
+			erasureLog := colleague.ErasureLog(r.operator)
 			r.Net.Partition([]*sim.Machine{r.Machine("operator")}, r.machines(r.Layout.Nodes()))
-			r.need(second(trail.Browse(ctx)))
+			r.need(second(erasureLog.Browse(ctx)))
 			if then == "nothing" {
 				r.Net.Heal()
 			}
-			if _, _, err := trail.Erase(ctx, asBytes([]string{"alice"}), "", context.Cause); !api.Is(err, api.Unavailable) {
+			if _, _, err := erasureLog.Erase(ctx, asBytes([]string{"alice"}), "", context.Cause); !api.Is(err, api.Unavailable) {
 				t.Errorf("the erasure gave %v", err)
 			}
 			if r.Net.Heal(); then != "nothing" {
 				r.recover(r.job("new", r.kill("old")))
 			}
 			r.expect("alice", "later")
-			r.gatherTrail(colleague)
+			r.gatherErasureLog(colleague)
 			r.expectSavedSince(true)
 		})
 	}
@@ -136,10 +136,10 @@ func TestAnEmptiedReplicaDoesNotMakeARepeatPassForAFirstErasure(t *testing.T) {
 	r.Net.Partition([]*sim.Machine{r.Machine("operator"), r.Machine(emptied)}, others)
 	r.empty(emptied)
 	r.Sleep(time.Second)
-	trail := r.colleague().Trail(r.operator)
-	r.need(second(trail.Browse(ctx)))
+	erasureLog := r.colleague().ErasureLog(r.operator)
+	r.need(second(erasureLog.Browse(ctx)))
 	r.Net.Heal()
-	if _, _, err := trail.Erase(ctx, asBytes([]string{"alice"}), "", context.Cause); !api.Is(err, api.Unavailable) {
+	if _, _, err := erasureLog.Erase(ctx, asBytes([]string{"alice"}), "", context.Cause); !api.Is(err, api.Unavailable) {
 		t.Errorf("the erasure gave %v", err)
 	}
 	r.expect("alice", "later")
@@ -169,7 +169,7 @@ func TestAFastClockMakesNoLaterValuePassForAnErasedOne(t *testing.T) {
 				steps[step]()
 			}
 			job := r.job("")
-			r.need(second(job.Trail.Gather(ctx, nil, false)))
+			r.need(second(job.ErasureLog.Gather(ctx, nil, false)))
 			repeat, err := job.PlanRepeat(ctx, asBytes([]string{"alice", "bob"}))
 			if r.need(err); fmt.Sprintf("%s", repeat.Later) != "[alice]" || len(repeat.Unsparable) > 0 {
 				t.Errorf("the plan has the later values %s, and cannot spare %s", repeat.Later, repeat.Unsparable)

@@ -431,7 +431,7 @@ func runErasureSeed(t *testing.T, seed uint64) {
 			c.Operator.Host.Go(func() {
 				c.Sleep(c.Between(0, 15*time.Second))
 				c.persist(func() error {
-					entry, _, err := folder.Trail(c.operator).Erase(ctx, [][]byte{[]byte(label)}, "", context.Cause)
+					entry, _, err := folder.ErasureLog(c.operator).Erase(ctx, [][]byte{[]byte(label)}, "", context.Cause)
 					if err == nil {
 						recorded[entry.ID] = true
 						c.checkPurged(label)
@@ -464,10 +464,10 @@ func runErasureSeed(t *testing.T, seed uint64) {
 func (c *cluster) checkKept(folder *deploy.Folder, keepers []string, missing map[string]bool) (whole bool) {
 	o := c.operator
 	o.Net = reaching{o.Net, keepers}
-	trail := folder.Trail(o)
-	whole, err := trail.Gather(ctx, nil, false)
+	erasureLog := folder.ErasureLog(o)
+	whole, err := erasureLog.Gather(ctx, nil, false)
 	c.must(err)
-	for _, e := range trail.List(nil) {
+	for _, e := range erasureLog.List(nil) {
 		if e.Complete {
 			delete(missing, e.ID)
 		}

@@ -68,7 +68,7 @@ func (r *rescue) cancel(to string) {
 
 func (r *rescue) cancelAsEarlierRelease(to string) {
 	job := r.job(to)
-	r.need(job.Trail.Note(ctx, recovery.Basis{Log: to, ID: job.Target.ID(), Reopened: "old"}))
+	r.need(job.ErasureLog.Note(ctx, recovery.Basis{Log: to, ID: job.Target.ID(), Reopened: "old"}))
 	for _, witness := range r.Layout.Log("old").Witnesses {
 		r.need(second(protocol.SetClosure.Call(ctx, job.Net, witness.Name, new(protocol.Open), time.Second)))
 	}

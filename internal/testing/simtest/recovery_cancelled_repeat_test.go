@@ -15,7 +15,7 @@ import (
 func (r *rescue) refusesRepeat(why string) {
 	r.t.Helper()
 	job, alice := r.job(""), asBytes([]string{"alice"})
-	r.need(second(job.Trail.Gather(ctx, nil, false)))
+	r.need(second(job.ErasureLog.Gather(ctx, nil, false)))
 	r.failsWith(second(job.PlanRepeat(ctx, alice)), why)
 }
 
@@ -64,7 +64,7 @@ func TestNoValuesAgeIsJudgedAfterACancellation(t *testing.T) {
 			for step := range strings.FieldsSeq(story) {
 				steps[step]()
 			}
-			r.gatherTrail(colleague)
+			r.gatherErasureLog(colleague)
 			r.refusesRepeat("was cancelled")
 
 			_ = r.eraseFrom(r.folder, "carol") // with --including-later. It cannot complete while a log is down.
@@ -91,7 +91,7 @@ func TestARepeatBeforeACancellationDestroysNoLaterKeyUnasked(t *testing.T) {
 	r.set("alice", "later")
 	r.kill("old")
 	r.fill(r.job("new", given))
-	r.gatherTrail(colleague)
+	r.gatherErasureLog(colleague)
 	repeat := r.attemptToErase("alice")
 	r.cancel("new")
 	r.refusesRepeat("was cancelled")

@@ -11,8 +11,8 @@ import (
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
-// unnoting is a trail in which a fill notes nothing, as in release 0.5.0.
-type unnoting struct{ recovery.Trail }
+// unnoting is an erasure log in which a fill notes nothing, as in release 0.5.0.
+type unnoting struct{ recovery.ErasureLog }
 
 func (unnoting) Note(context.Context, recovery.Basis) error { return nil }
 
@@ -32,7 +32,7 @@ func TestAColleagueLearnsWhichErasuresAnEarlierReleasesFillApplied(t *testing.T)
 	r.set("alice", "personal")
 	id := r.eraseUnshared(r.folder, "alice")
 	first := r.job("new", r.kill("old"))
-	first.Trail = unnoting{first.Trail}
+	first.ErasureLog = unnoting{first.ErasureLog}
 	r.need(durable.File{Name: idOf(first.Target) + ".outset", Magic: "keyferry recovery outset 1\n"}.Save(r.state, &outsetFile{id}))
 	notice, state := r.fill(first).Notice, r.state
 	r.need(notice.Sign(holderKey))
@@ -47,18 +47,18 @@ func TestAColleagueLearnsWhichErasuresAnEarlierReleasesFillApplied(t *testing.T)
 	r.refuses(r.job("third"), "have not reached the copies")
 	sharing := r.job("")
 	sharing.State = state
-	r.need(second(sharing.Trail.Gather(ctx, nil, false)))
+	r.need(second(sharing.ErasureLog.Gather(ctx, nil, false)))
 	r.need(sharing.NoteEarlierFills(ctx))
 	r.publish("third")
 	r.expect("alice", "erased")
 }
 
-// unchecking is a trail in which a fill does not note that it has compared its ends with the witnesses', as in release 0.6.0.
-type unchecking struct{ recovery.Trail }
+// unchecking is an erasure log in which a fill does not note that it has compared its ends with the witnesses', as in release 0.6.0.
+type unchecking struct{ recovery.ErasureLog }
 
 func (t unchecking) Note(ctx context.Context, b recovery.Basis) error {
 	b.EndsChecked = false
-	return t.Trail.Note(ctx, b)
+	return t.ErasureLog.Note(ctx, b)
 }
 
 func TestAnEarlierReleasesFillFromAStaleCopyTakesNoNoticeUnasked(t *testing.T) {
@@ -68,7 +68,7 @@ func TestAnEarlierReleasesFillFromAStaleCopyTakesNoNoticeUnasked(t *testing.T) {
 			stale, latest := r.supersede("revoked", "current")
 			stale.running = false // as a copy, and so with no --head
 			first := r.job("new", stale)
-			first.Trail, first.Unwitnessed = unchecking{first.Trail}, true
+			first.ErasureLog, first.Unwitnessed = unchecking{first.ErasureLog}, true
 			r.Net.Intercept = func(m sim.Message) bool { return m.Method != protocol.WitnessStatus.Name } // that release did not ask for their heads
 			r.fill(first)
 			r.Net.Intercept = nil
@@ -90,7 +90,7 @@ func TestSharingEndsAKilledFillThatAnEarlierReleaseCancelled(t *testing.T) {
 	r.killFill(r.job("new", r.kill("old")), 1)
 	r.cancelAsEarlierRelease("new")
 	sharing := r.job("")
-	r.need(second(sharing.Trail.Gather(ctx, nil, false)))
+	r.need(second(sharing.ErasureLog.Gather(ctx, nil, false)))
 	r.need(sharing.NoteEarlierFills(ctx))
 	if r.erase("alice"); len(r.unapplied()) > 0 {
 		t.Error("a complete erasure is said to be missed")

@@ -57,7 +57,7 @@ func TestARecoveryTakesNoHeadForEachErasure(t *testing.T) {
 	}
 	sealed := r.sealWithSecrets()
 	for _, label := range append(leavers, "alice") {
-		r.mustErase(label) // with no trail, so that only the log's records tell of it
+		r.mustErase(label) // with no erasure log, so that only the log's records tell of it
 	}
 	last := r.kill("new")
 	job, began := r.job(r.addLog(), last), r.Elapsed()
@@ -96,8 +96,8 @@ func colleagueOf(t *testing.T, of *deploy.Folder) *deploy.Folder {
 	return folder
 }
 
-// gatherTrail puts another folder's trail in the operator's.
-func (r *rescue) gatherTrail(from *deploy.Folder) {
+// gatherErasureLog puts another folder's erasure log in the operator's.
+func (r *rescue) gatherErasureLog(from *deploy.Folder) {
 	r.need(os.CopyFS(filepath.Join(r.folder.Dir, "erasures", filepath.Base(from.Dir)), os.DirFS(filepath.Join(from.Dir, "erasures"))))
 }
 
@@ -126,7 +126,7 @@ func TestEveryOperatorsErasuresOutlastARecovery(t *testing.T) {
 	r.erase("alice")
 	r.eraseUnshared(colleague, "bob")
 	r.stop("old")
-	r.gatherTrail(colleague)
+	r.gatherErasureLog(colleague)
 	r.recover(r.job("new", stale))
 	r.expect("alice", "erased")
 	r.expect("bob", "erased")
@@ -430,9 +430,9 @@ func TestAnErasureFailsIfTheLogsKnowASuccessorThatTheFolderLacks(t *testing.T) {
 	}
 }
 
-// Alice was erased after the new log's backup, by an earlier release whose trail is not at hand. Bob saved again before it.
+// Alice was erased after the new log's backup, by an earlier release whose erasure log is not at hand. Bob saved again before it.
 func TestAMovedValueThatTheOldLogHasErasedIsNotRevivedUnasked(t *testing.T) {
-	for way, want := range map[string]string{"the trail is brought": "erased", "she is erased again": "erased", "it is given up": "personal"} {
+	for way, want := range map[string]string{"the erasure log is brought": "erased", "she is erased again": "erased", "it is given up": "personal"} {
 		t.Run(way, func(t *testing.T) {
 			r := startRescue(t, 1)
 			colleague := r.colleague()
@@ -447,10 +447,10 @@ func TestAMovedValueThatTheOldLogHasErasedIsNotRevivedUnasked(t *testing.T) {
 			r.stop("new")
 			last := r.kill("old")
 			job := r.job(r.addLog(), stale, last)
-			r.refuses(job, `has for "alice", and the trail has no such erasure`)
+			r.refuses(job, `has for "alice", and the erasure log has no such erasure`)
 			switch way {
-			case "the trail is brought":
-				r.gatherTrail(colleague)
+			case "the erasure log is brought":
+				r.gatherErasureLog(colleague)
 				job = r.job("third", stale, last)
 			case "she is erased again":
 				id := r.attemptToErase("alice")

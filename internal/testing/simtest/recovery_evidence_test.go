@@ -107,7 +107,7 @@ func TestALaterCopyAppliesNoThiefsErasureUnasked(t *testing.T) {
 	job := stolen(r.job("new", trusted, r.kill("old")), trusted)
 	r.refuses(job, "--withdraw "+forged)
 	r.withdraw(forged)
-	r.refuses(job, `for "bob", and the trail has no such erasure`)
+	r.refuses(job, `for "bob", and the erasure log has no such erasure`)
 	job.Revive = true
 	r.recover(job)
 	r.expect("alice", secretOf("alice"))
@@ -125,7 +125,7 @@ func TestAnErasureThatWasPartlyGatheredIsNotApplied(t *testing.T) {
 	r.need(os.CopyFS(filepath.Join(r.folder.Dir, "erasures"), os.DirFS(filepath.Join(colleague.Dir, "erasures"))))
 	r.editEntry(r.folder, id, func(e *erasurelog.Entry) { e.Fingerprints = e.Fingerprints[:1] })
 	r.fill(r.job("new", stale))
-	r.gatherTrail(colleague)
+	r.gatherErasureLog(colleague)
 	r.refuses(r.job("new"), "have not reached the copies")
 }
 

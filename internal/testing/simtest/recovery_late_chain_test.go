@@ -1,6 +1,6 @@
 package simtest
 
-// A late trail where one recovery follows another, or where a copy, a folder or a server could hide that it is unapplied.
+// A late erasure log where one recovery follows another, or where a copy, a folder or a server could hide that it is unapplied.
 
 import (
 	"context"
@@ -30,7 +30,7 @@ func (l *lateTrail) settleLate() {
 // changeFolder goes on in a folder that has made no recovery.
 func (l *lateTrail) changeFolder() { l.folder, l.state = l.colleague(), sim.NewDisk(2) }
 
-func TestATrailThatComesAfterTwoRecoveriesIsNoticed(t *testing.T) {
+func TestAnErasureLogThatComesAfterTwoRecoveriesIsNoticed(t *testing.T) {
 	for name, again := range map[string]func(l *lateTrail, next string){
 		"the value moved before the second fill": func(l *lateTrail, next string) {
 			l.moveAll("third")
@@ -57,7 +57,7 @@ func TestATrailThatComesAfterTwoRecoveriesIsNoticed(t *testing.T) {
 			l.recover(l.job("third", l.stale))
 			again(l, l.addLog())
 			l.expect("alice", secretOf("alice"))
-			l.gatherTrail(l.from)
+			l.gatherErasureLog(l.from)
 			l.settleLate()
 		})
 	}
@@ -69,7 +69,7 @@ func TestALateValueThatMovedBeforeAFillHoldsUpAThirdRecovery(t *testing.T) {
 	next := l.addLog()
 	l.moveAll("third")
 	l.recover(l.job(next, l.kill("third")))
-	l.gatherTrail(l.from)
+	l.gatherErasureLog(l.from)
 	l.refusesNotice(l.job(l.addLog(), l.kill(next)), l.id)
 }
 
@@ -87,7 +87,7 @@ func TestALateValueThatHasMovedFromALostLogIsNotPassedOver(t *testing.T) {
 				case "another folder":
 					l.changeFolder()
 				}
-				if l.gatherTrail(l.from); len(lost) > 1 {
+				if l.gatherErasureLog(l.from); len(lost) > 1 {
 					given = l.sealed
 				}
 				l.refusesNotice(losing(l.job(next, given), lost...), l.id)
@@ -105,7 +105,7 @@ func TestALateTrailNeedsNoCopyOfALostLogThatNothingHasMovedFrom(t *testing.T) {
 	l.recover(l.job("third", l.stale))
 	l.stop("third")
 	l.recover(losing(l.job(l.addLog(), l.stale), "third"))
-	l.gatherTrail(l.from)
+	l.gatherErasureLog(l.from)
 	l.settleLate()
 }
 
@@ -116,7 +116,7 @@ func TestARepeatThatReachesASourceAfterTheFillReachesItsTarget(t *testing.T) {
 	next, end := l.addLog(), l.kill("third")
 	l.fill(l.job(next, end))
 	l.restart("third")
-	l.gatherTrail(l.from)
+	l.gatherErasureLog(l.from)
 	l.erase("alice")
 	l.recover(trusting(l.job(next, l.kill("third")), end))
 	l.expect("alice", "erased")
@@ -129,7 +129,7 @@ func TestABackupFromBeforeAFillRevivesNoMovedValueWhoseErasureWasRepeated(t *tes
 	next := l.addLog()
 	l.moveAll("third")
 	early, third := l.backUp(next), l.kill("third")
-	l.gatherTrail(l.from)
+	l.gatherErasureLog(l.from)
 	l.refusesNotice(l.job(next, third), l.id)
 	l.attemptToErase("alice")
 	l.publish(next)
@@ -164,7 +164,7 @@ func TestALateTrailIsNoticedThoughTheFirstFillsCopyHasNoNotice(t *testing.T) {
 			r.set("alice", "hers")
 			story(r, func() { id = r.eraseUnshared(colleague, "alice") })
 			r.expect("alice", "hers")
-			r.gatherTrail(colleague)
+			r.gatherErasureLog(colleague)
 			r.checkUnapplied(id)
 			r.erase("alice")
 			r.checkUnapplied()
@@ -182,7 +182,7 @@ func TestACopyThatHasErasedTheValueDoesNotSettleALateTrail(t *testing.T) {
 			if l.fill(l.job("third", l.stale)); step != "before the notice" {
 				l.publish("third")
 			}
-			l.gatherTrail(l.from)
+			l.gatherErasureLog(l.from)
 			job := trusting(l.job("third", l.stale, last), l.stale)
 			switch step {
 			case "before the notice":

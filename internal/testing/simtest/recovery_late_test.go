@@ -41,7 +41,7 @@ func startLateTrail(t *testing.T) *lateTrail {
 func (l *lateTrail) recoverAndThenBring() {
 	l.recover(l.job("third", l.stale))
 	l.expect("alice", secretOf("alice"))
-	l.gatherTrail(l.from)
+	l.gatherErasureLog(l.from)
 	l.checkUnapplied(l.id)
 }
 
@@ -63,10 +63,10 @@ func (r *rescue) refusesNotice(job *recovery.Recovery, id string) {
 	}
 }
 
-func TestATrailThatComesAfterTheFillHoldsUpTheNotice(t *testing.T) {
+func TestAnErasureLogThatComesAfterTheFillHoldsUpTheNotice(t *testing.T) {
 	l := startLateTrail(t)
 	signed := *l.fill(l.job("third", l.stale)).Notice
-	l.gatherTrail(l.from)
+	l.gatherErasureLog(l.from)
 	l.refusesNotice(l.job("third"), l.id)
 	l.attemptToErase("alice")
 	if !l.publish("third").Says(&signed) {
@@ -89,7 +89,7 @@ func TestALateTrailIsNoticedInAnyFolder(t *testing.T) {
 }
 
 // Every keeper is lost. Only the folder that made the first recovery knows which erasures that had.
-func TestATrailThatIsBroughtTellsWhatAnEarlierFillHad(t *testing.T) {
+func TestAnErasureLogThatIsBroughtTellsWhatAnEarlierFillHad(t *testing.T) {
 	r := startRescue(t, 1)
 	r.set("alice", "personal")
 	r.erase("alice")
@@ -97,7 +97,7 @@ func TestATrailThatIsBroughtTellsWhatAnEarlierFillHad(t *testing.T) {
 	first, last := r.folder, r.kill("new")
 	delete(last.disks["new-a-1"], erasures.FileName)
 	r.folder = r.colleague()
-	r.gatherTrail(first)
+	r.gatherErasureLog(first)
 	r.recover(r.job(r.addLog(), last))
 	r.expect("alice", "erased")
 }
@@ -129,13 +129,13 @@ func TestAFillThatCopiedNothingLackedNoErasure(t *testing.T) {
 	r.eraseUnshared(colleague, "alice")
 	r.stop("old")
 	r.recover(losing(r.job("new"), "old"))
-	r.gatherTrail(colleague)
+	r.gatherErasureLog(colleague)
 	r.checkUnapplied()
 	r.expect("alice", "absent")
 }
 
 // A run that is repeated leaves the first run's copies as they are.
-func TestARepeatedFillDoesNotCountALateTrailAsApplied(t *testing.T) {
+func TestARepeatedFillDoesNotCountALateErasureLogAsApplied(t *testing.T) {
 	l := startLateTrail(t)
 	l.fill(l.job("third", l.stale))
 	l.folder, l.state = l.from, sim.NewDisk(2)
@@ -225,7 +225,7 @@ func TestAFurtherRecoveryWaitsForWhatAnEarlierFillLacked(t *testing.T) {
 			l := startLateTrail(t)
 			l.fill(l.job("third", l.stale))
 			job := further(l)
-			l.gatherTrail(l.from)
+			l.gatherErasureLog(l.from)
 			l.refusesNotice(job, l.id)
 			l.attemptToErase("alice")
 			l.publish(job.Target.Name)

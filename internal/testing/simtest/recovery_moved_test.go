@@ -19,9 +19,9 @@ func (r *rescue) killErasure(labels ...string) string {
 		}}, r.folder, labels...)
 	})
 	r.Sleep(5 * time.Second)
-	trail := r.folder.Trail(r.operator)
-	r.need(second(trail.Browse(ctx)))
-	return trail.IDs()[0]
+	erasureLog := r.folder.ErasureLog(r.operator)
+	r.need(second(erasureLog.Browse(ctx)))
+	return erasureLog.IDs()[0]
 }
 
 // No log that has the labels takes the erasure. Bob saves again before the move, so only alice's copy is of a value that it was meant for.

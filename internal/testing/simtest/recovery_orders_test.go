@@ -112,7 +112,7 @@ func (m *muddle) cancelAndStart() {
 
 // startOld starts the old log's nodes. One with no witness needs the operator's word, which the command may refuse.
 func (m *muddle) startOld() {
-	bases, err := m.job("new").Trail.ReadBases(ctx)
+	bases, err := m.job("new").ErasureLog.ReadBases(ctx)
 	if m.need(err); m.shape.witnesses > 0 || recovery.CheckReopened(m.Layout, bases, "old") == nil {
 		for _, machine := range m.machines(m.nodesOf("old")) {
 			m.revive(machine)

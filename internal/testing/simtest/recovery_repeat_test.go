@@ -19,7 +19,7 @@ import (
 func (r *rescue) expectSavedSince(want bool) {
 	r.t.Helper()
 	job := r.job("")
-	r.need(second(job.Trail.Gather(ctx, nil, false)))
+	r.need(second(job.ErasureLog.Gather(ctx, nil, false)))
 	repeat, err := job.PlanRepeat(ctx, asBytes([]string{"alice"}))
 	if r.need(err); fmt.Sprintf("%s", repeat.Later) != map[bool]string{true: "[alice]", false: "[]"}[want] {
 		r.t.Fatalf("these may have been saved since their erasure: %s", repeat.Later)
@@ -72,7 +72,7 @@ func TestTheRepeatOfALateErasureAsksAboutAFirstVersionThatIsLater(t *testing.T) 
 			if r.recover(r.job("new", given)); how == "she signed up again" {
 				r.set("alice", "later")
 			}
-			r.gatherTrail(colleague)
+			r.gatherErasureLog(colleague)
 			r.expect("alice", "later")
 			r.expectSavedSince(true)
 		})
@@ -81,15 +81,15 @@ func TestTheRepeatOfALateErasureAsksAboutAFirstVersionThatIsLater(t *testing.T) 
 
 // eraseSparing does what `keyferry erase alice --sparing-later` does.
 func (r *rescue) eraseSparing(meanwhile func()) error {
-	job, trail := r.job(""), r.folder.Trail(r.operator)
-	r.need(second(job.Trail.Gather(ctx, nil, false)))
+	job, erasureLog := r.job(""), r.folder.ErasureLog(r.operator)
+	r.need(second(job.ErasureLog.Gather(ctx, nil, false)))
 	repeat, err := job.PlanRepeat(ctx, asBytes([]string{"alice"}))
 	if r.need(err); len(repeat.Unsparable) > 0 {
 		return errUnsparable
 	}
 	meanwhile()
-	trail.Spared = repeat.Spared
-	_, _, err = trail.Erase(ctx, asBytes([]string{"alice"}), "", context.Cause)
+	erasureLog.Spared = repeat.Spared
+	_, _, err = erasureLog.Erase(ctx, asBytes([]string{"alice"}), "", context.Cause)
 	return err
 }
 
@@ -267,7 +267,7 @@ func TestASignUpOrAMovedLabelsLaterValueIsSpared(t *testing.T) {
 				r.set("alice", "later")
 				r.recover(r.job("new", r.kill("old")))
 			}
-			r.gatherTrail(colleague)
+			r.gatherErasureLog(colleague)
 			r.need(r.eraseSparing(func() {}))
 			r.checkUnapplied()
 			r.checkWithheld("alice")
@@ -295,7 +295,7 @@ func TestAValueThatAFilledLogHadBeforeItsFillIsNotSpared(t *testing.T) {
 	r.set("alice", "personal")
 	r.eraseUnheard(colleague, "alice")
 	r.recover(r.job("new", r.kill("old")))
-	r.gatherTrail(colleague)
+	r.gatherErasureLog(colleague)
 	if err := r.eraseSparing(func() {}); !errors.Is(err, errUnsparable) {
 		t.Errorf("the repeat gave %v", err)
 	}

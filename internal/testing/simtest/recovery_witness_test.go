@@ -37,11 +37,11 @@ func eraseAfterABackup(t *testing.T, witnesses int, meanwhile func(*rescue)) (r 
 	meanwhile(r)
 	r.need(r.eraseFrom(colleague, "alice"))
 	r.stop("new")
-	return r, stale, func() { r.gatherTrail(colleague) }
+	return r, stale, func() { r.gatherErasureLog(colleague) }
 }
 
 // No move and no seal: the backup is older than an erasure from a colleague's folder.
-func TestAnErasureOutlastsARecoveryThatLacksItsTrail(t *testing.T) {
+func TestAnErasureOutlastsARecoveryThatLacksItsErasureLog(t *testing.T) {
 	for _, witnesses := range []int{0, 1, 3} {
 		t.Run(fmt.Sprint(witnesses, " witnesses"), func(t *testing.T) {
 			r := startWitnessedRescue(t, 1, witnesses)
@@ -110,12 +110,12 @@ func TestMostWitnessesKeepAnErasureAndFewerNeedAWaiver(t *testing.T) {
 }
 
 // A log is restored with its witnesses to before a colleague's erasure. If the operator vouches for it, its keepers
-// are soon sure of a record that lacks the erasure. A recovery must ask for the trails all the same.
+// are soon sure of a record that lacks the erasure. A recovery must ask for the erasure logs all the same.
 func TestAnErasureOutlastsARestoreOfAWholeLog(t *testing.T) {
 	for name, c := range map[string]struct{ vouched, spared bool }{
-		"nobody vouches":             {false, false},
-		"another log has the record": {true, true},
-		"only the trail has it":      {true, false},
+		"nobody vouches":              {false, false},
+		"another log has the record":  {true, true},
+		"only the erasure log has it": {true, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r, stale, bringTrail := eraseAfterABackup(t, 3, func(r *rescue) {
@@ -226,7 +226,7 @@ func TestAThiefNeitherErasesNorRevivesAValueThroughARecovery(t *testing.T) {
 	trusted := r.backUp("old")
 	genuine, errGenuine := r.eraseOver(r.operator.Net, r.folder, "bob")
 	forged, errForged := r.eraseOver(r.operator.Net, thief, "alice")
-	r.need(errors.Join(errGenuine, errForged, thief.Trail(r.operator).Withdraw(ctx, genuine)))
+	r.need(errors.Join(errGenuine, errForged, thief.ErasureLog(r.operator).Withdraw(ctx, genuine)))
 	r.stop("old")
 	r.refuses(stolen(r.job("new", trusted), trusted), "--withdraw "+forged)
 	r.withdraw(forged)
@@ -249,7 +249,7 @@ func TestAThiefsErasureIsStillAskedAboutInALaterRecovery(t *testing.T) {
 	thief := r.colleague()
 	forged := r.eraseUnshared(thief, "alice")
 	r.editEntry(thief, forged, func(e *erasurelog.Entry) { e.Logs[1].Time = 1 << 62 })
-	r.need(thief.Trail(r.operator).Share(ctx))
+	r.need(thief.ErasureLog(r.operator).Share(ctx))
 	r.set("alice", "hers")
 	trusted := r.kill("old")
 	r.recover(stolen(r.job("new", trusted), trusted))

@@ -208,7 +208,7 @@ func copyIn(b backup, replica string) recovery.Copy {
 func (r *rescue) job(to string, copies ...backup) *recovery.Recovery {
 	job := &recovery.Recovery{
 		Operator: r.operator, Target: r.Layout.Log(to), Copies: map[string][]recovery.Copy{}, Heads: map[string]recovery.Head{},
-		Shipped: r.shipped, Earlier: r.earlier, Trail: r.folder.Trail(r.operator), Unwitnessed: r.shape.witnesses == 0,
+		Shipped: r.shipped, Earlier: r.earlier, ErasureLog: r.folder.ErasureLog(r.operator), Unwitnessed: r.shape.witnesses == 0,
 		State: r.state, Archive: r.archive, Progress: func(string, uint64, uint64) {},
 		Placement: func(log string) (epoch.PlacementKey, error) { return epoch.PlacementKey(new(r.secrets[log])[:]), nil },
 	}
@@ -312,7 +312,7 @@ func (r *rescue) eraseFrom(folder *deploy.Folder, labels ...string) error {
 func (r *rescue) eraseOver(net rpc.Network, folder *deploy.Folder, labels ...string) (id string, _ error) {
 	o := r.operator
 	o.Host, o.Net = skewedHost{o.Host, r.operatorSkew}, net
-	entry, _, err := folder.Trail(o).Erase(ctx, asBytes(labels), "", context.Cause)
+	entry, _, err := folder.ErasureLog(o).Erase(ctx, asBytes(labels), "", context.Cause)
 	if entry == nil {
 		r.t.Fatal(err)
 	}
@@ -345,13 +345,13 @@ func (n unsharing) Call(ctx context.Context, node, method string, request []byte
 
 func (r *rescue) withdraw(ids ...string) {
 	r.t.Helper()
-	r.need(r.folder.Trail(r.operator).Withdraw(ctx, ids...))
+	r.need(r.folder.ErasureLog(r.operator).Withdraw(ctx, ids...))
 }
 
 // unapplied returns the erasures for which `keyferry erasures` would exit with 3.
 func (r *rescue) unapplied() []string {
 	job := r.job("")
-	r.need(second(job.Trail.Gather(ctx, nil, false)))
+	r.need(second(job.ErasureLog.Gather(ctx, nil, false)))
 	ids, err := job.Unapplied(recovery.CompleteRepeat)
 	r.need(err)
 	return ids

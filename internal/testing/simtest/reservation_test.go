@@ -58,11 +58,11 @@ func TestSequencersThatWereReseededApartStartFromOneState(t *testing.T) {
 }
 
 // Every disk is as init left it, so no node can tell this from the first start.
-func TestFirstBundlesStartNoSecondLogWithinTheFirstHour(t *testing.T) { returnToFirstBundles(t, 0) }
+func TestFirstNodeFoldersStartNoSecondLogWithinTheFirstHour(t *testing.T) { returnToFirstFolders(t, 0) }
 
-func TestAFirstBundleStartsNoEmptyLogLater(t *testing.T) { returnToFirstBundles(t, time.Hour) }
+func TestAFirstNodeFolderStartsNoEmptyLogLater(t *testing.T) { returnToFirstFolders(t, time.Hour) }
 
-func returnToFirstBundles(t *testing.T, pause time.Duration) {
+func returnToFirstFolders(t *testing.T, pause time.Duration) {
 	c := newCluster(t, sim.New(t, 1), witnessed)
 	restore := backUp(c.nodesOf("old"))
 	c.awaitServing()

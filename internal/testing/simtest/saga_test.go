@@ -272,7 +272,7 @@ func (s *saga) loseTrail() {
 // bringTrails may bring a failed erasure that no keeper heard of, and so that an earlier fill lacked. The operator gives it up.
 func (s *saga) bringTrails() {
 	for _, folder := range s.distant {
-		s.gatherTrail(folder)
+		s.gatherErasureLog(folder)
 	}
 	s.distant = nil
 	s.withdraw(slices.DeleteFunc(s.unapplied(), func(id string) bool { return !slices.Contains(s.failed, id) })...)
@@ -333,7 +333,7 @@ func (s *saga) waiving(job *recovery.Recovery) bool {
 
 // eraseAgain follows the advice about trails that were brought after the fill.
 func (s *saga) eraseAgain(erase func(label string)) {
-	trail, unapplied := s.folder.Trail(s.operator), s.unapplied()
+	trail, unapplied := s.folder.ErasureLog(s.operator), s.unapplied()
 	s.need(second(trail.Gather(ctx, nil, false)))
 	for _, label := range s.labels {
 		if slices.ContainsFunc(trail.List([]byte(label)), func(e erasurelog.Entry) bool { return slices.Contains(unapplied, e.ID) }) {
@@ -361,7 +361,7 @@ func (s *saga) givingUp(job *recovery.Recovery) *recovery.Recovery {
 				continue
 			}
 			complete := func(e erasurelog.Entry) bool { return e.ID == asked[1] && e.Complete }
-			if !s.theft && slices.ContainsFunc(job.Trail.(*erasurelog.Log).List(nil), complete) {
+			if !s.theft && slices.ContainsFunc(job.ErasureLog.(*erasurelog.Log).List(nil), complete) {
 				s.t.Fatalf("the erasure completed and there has been no theft, and yet %v", err)
 			}
 			job.Erasures = append(job.Erasures, asked[1])

@@ -115,7 +115,7 @@ func TestEachSecretHasOnlyItsNodesConfig(t *testing.T) {
 	f := initialise(t, local.Shape{Logs: 1})
 	nodes := f.Layout().Nodes()
 	for i, secret := range must(kube.Secrets(f, nodes)).Items {
-		config := filepath.Join(deploy.Bundle(f.Dir, nodes[i].Name), "config")
+		config := filepath.Join(deploy.NodeFolder(f.Dir, nodes[i].Name), "config")
 		if len(secret.Data) != len(must(os.ReadDir(config))) {
 			t.Errorf("%s has %d files", secret.Metadata.Name, len(secret.Data))
 		}
@@ -125,14 +125,14 @@ func TestEachSecretHasOnlyItsNodesConfig(t *testing.T) {
 			}
 		}
 	}
-	_ = os.RemoveAll(deploy.Bundle(f.Dir, "registrar"))
+	_ = os.RemoveAll(deploy.NodeFolder(f.Dir, "registrar"))
 	_, err := kube.Secrets(f, nodes)
 	wantRefusal(t, err, "keyferry init")
 }
 
 func TestNoSecretCarriesAnExpiredWebCertificate(t *testing.T) {
 	f := initialise(t, local.Shape{Logs: 1})
-	pkitest.SaveWeb(t, filepath.Join(deploy.Bundle(f.Dir, "old-a-1"), "config", "web.pem"), time.Now().Add(-2*time.Hour), time.Hour)
+	pkitest.SaveWeb(t, filepath.Join(deploy.NodeFolder(f.Dir, "old-a-1"), "config", "web.pem"), time.Now().Add(-2*time.Hour), time.Hour)
 	_, err := kube.Secrets(f, f.Layout().Nodes())
 	wantRefusal(t, err, "web.pem: expired on")
 }
@@ -144,7 +144,7 @@ func TestAPermitIsIssuedOnce(t *testing.T) {
 	wantRefusal(t, err, "has had its first start")
 	must(kube.Permit(t.Context(), f, "old", now, true))
 
-	_ = os.RemoveAll(deploy.Data(deploy.Bundle(f.Dir, "new-seq-2")))
+	_ = os.RemoveAll(deploy.Data(deploy.NodeFolder(f.Dir, "new-seq-2")))
 	_, err = kube.Permit(t.Context(), f, "new", now, true)
 	wantRefusal(t, err, "may have run before")
 }
@@ -153,8 +153,8 @@ func TestARunningLogGetsNoPermit(t *testing.T) {
 	c := must(local.Up(t.Context(), t.TempDir(), local.Shape{Logs: 1, Sequencers: 1, Cells: 1, PartitionBits: 1}))
 	defer c.Close()
 	defer c.Down(t.Context())
-	copied := t.TempDir() // as the operator's folder is when the bundles were copied elsewhere to run
-	config, data := filepath.Join(copied, "config"), deploy.Data(deploy.Bundle(copied, "old-seq-1"))
+	copied := t.TempDir() // as the operator's folder is when the node folders were copied elsewhere to run
+	config, data := filepath.Join(copied, "config"), deploy.Data(deploy.NodeFolder(copied, "old-seq-1"))
 	err := errors.Join(os.CopyFS(config, os.DirFS(filepath.Join(c.Dir, "config"))), os.MkdirAll(data, 0o700),
 		sequencer.Init(host.Dir(data), sequencer.Genesis{Log: c.Layout().Log("old")}))
 	f := must(deploy.Open(must(copied, err)))

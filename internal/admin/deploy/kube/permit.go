@@ -46,7 +46,7 @@ func Permit(ctx context.Context, f *deploy.Folder, name string, now time.Time, a
 		return nil, fmt.Errorf("%s has no log called %q that has sequencers", f.Dir, name)
 	}
 	for _, n := range log.Sequencers {
-		data := deploy.Data(deploy.Bundle(f.Dir, n.Name))
+		data := deploy.Data(deploy.NodeFolder(f.Dir, n.Name))
 		if held, err := sequencer.Check(host.Dir(data)); err != nil || held.Size > 0 {
 			return nil, fmt.Errorf("%s does not hold the empty log that init made, so log %q may have run before, and cannot be started afresh", data, name)
 		}

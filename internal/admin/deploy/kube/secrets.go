@@ -38,12 +38,12 @@ func newSecret(name string, files map[string][]byte) Secret {
 func Secrets(f *deploy.Folder, nodes []*layout.Node) (*List, error) {
 	list := &List{APIVersion: "v1", Kind: "List"}
 	for _, n := range nodes {
-		if err := deploy.CheckWebFile(deploy.Bundle(f.Dir, n.Name)); err != nil {
+		if err := deploy.CheckWebFile(deploy.NodeFolder(f.Dir, n.Name)); err != nil {
 			return nil, fmt.Errorf("%w: renew or delete that file", err)
 		}
 		files, err := configFiles(f, n)
 		if err != nil {
-			return nil, fmt.Errorf("%w: run `keyferry init` to write the bundles again", err)
+			return nil, fmt.Errorf("%w: run `keyferry init` to write the node folders again", err)
 		}
 		list.Items = append(list.Items, newSecret("config."+n.Name, files))
 	}
@@ -51,15 +51,15 @@ func Secrets(f *deploy.Folder, nodes []*layout.Node) (*List, error) {
 }
 
 func configFiles(f *deploy.Folder, n *layout.Node) (map[string][]byte, error) {
-	bundle, err := deploy.Open(deploy.Bundle(f.Dir, n.Name))
+	nodeDir, err := deploy.Open(deploy.NodeFolder(f.Dir, n.Name))
 	if err != nil {
 		return nil, err
 	}
-	defer bundle.Close()
-	if bundle.Revision() != f.Revision() || bundle.Credentials().Identity != n.Identity {
-		return nil, fmt.Errorf("%s is not the bundle of %s at revision %d", bundle.Dir, n.Name, f.Revision())
+	defer nodeDir.Close()
+	if nodeDir.Revision() != f.Revision() || nodeDir.Credentials().Identity != n.Identity {
+		return nil, fmt.Errorf("%s is not the folder of %s at revision %d", nodeDir.Dir, n.Name, f.Revision())
 	}
-	dir, files := filepath.Join(bundle.Dir, "config"), map[string][]byte{}
+	dir, files := filepath.Join(nodeDir.Dir, "config"), map[string][]byte{}
 	entries, err := os.ReadDir(dir)
 	for _, entry := range entries {
 		if err == nil && !entry.IsDir() {

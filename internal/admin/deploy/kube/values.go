@@ -1,5 +1,5 @@
 // Package kube describes a deployment to Kubernetes: its nodes as values for the chart in
-// deploy/chart, and their bundles as Secrets.
+// deploy/chart, and their folders as Secrets.
 package kube
 
 import (

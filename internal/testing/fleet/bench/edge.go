@@ -77,7 +77,7 @@ func Edge(ctx context.Context, c Config) (report *EdgeReport, err error) {
 		if p.floor.Child, err = site.StartChild(ctx, floorRole, (*exec.Cmd).Start); err != nil {
 			return err
 		}
-		if err = p.floor.Ask(deploy.Bundle(b.site.Dir, b.replica().Name), &p.floor.address); err == nil {
+		if err = p.floor.Ask(deploy.NodeFolder(b.site.Dir, b.replica().Name), &p.floor.address); err == nil {
 			report, err = p.compareWays(ctx)
 		}
 		return errors.Join(err, p.floor.Stop())

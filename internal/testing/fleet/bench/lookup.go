@@ -44,7 +44,7 @@ func (b *bench) lookups(ctx context.Context) (costs []Cost, err error) {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, p.floor.Stop()) }()
-	if err := p.floor.Ask(deploy.Bundle(b.site.Dir, b.replica().Name), &p.floor.address); err != nil {
+	if err := p.floor.Ask(deploy.NodeFolder(b.site.Dir, b.replica().Name), &p.floor.address); err != nil {
 		return nil, fmt.Errorf("the bare handler did not start: %w", err)
 	}
 	for _, c := range []class{b.plain, b.busy, b.huge, b.absent} {

@@ -66,7 +66,7 @@ func (as *accounts) draw() *account {
 func (as *accounts) erase(ctx context.Context, a *account) error {
 	as.askAll(ctx, a)
 	r := as.begin(check.Erase, operator, a.label)
-	_, _, err := as.Site.Trail(as.Site.Operator).Erase(ctx, [][]byte{a.label}, "", context.Cause)
+	_, _, err := as.Site.ErasureLog(as.Site.Operator).Erase(ctx, [][]byte{a.label}, "", context.Cause)
 	as.end(r, err)
 	as.askAll(ctx, a)
 	return err

@@ -86,7 +86,7 @@ func TestAPlantedLossShowsInTheHistory(t *testing.T) {
 		command: "replay testdata/blackout.jsonl", symptom: `P1/kept|P2/(one-head|consistent)`, losingPower: true,
 		setting: []planted.Edit{
 			{File: "internal/admin/local/shape.go", Old: "if s.Unwitnessed {", New: "if true {"},
-			{File: "internal/sequencer/clearance.go", Old: "return size != nil && *size == now.Frontier.Size", New: "return size == nil || *size <= now.Frontier.Size"},
+			{File: "internal/sequencer/rollback.go", Old: "return size != nil && *size == now.Frontier.Size", New: "return size == nil || *size <= now.Frontier.Size"},
 		},
 	}.try(t, missingSync)
 }

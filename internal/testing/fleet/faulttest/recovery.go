@@ -81,7 +81,7 @@ func (t *trial) recoverFrom(cell []*layout.Node) error {
 		return err
 	}
 	job := &recovery.Recovery{
-		Operator: t.Site.Operator, Target: t.new, Copies: map[string][]recovery.Copy{}, Trail: t.Site.Trail(t.Site.Operator),
+		Operator: t.Site.Operator, Target: t.new, Copies: map[string][]recovery.Copy{}, ErasureLog: t.Site.ErasureLog(t.Site.Operator),
 		State: host.Dir(state), Archive: t.accounts.archiveDir(), Progress: func(string, uint64, uint64) {},
 	}
 	job.IsOff = []string{t.old.Name}

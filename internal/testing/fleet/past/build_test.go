@@ -64,7 +64,7 @@ func must[T any](v T, err error) func(*testing.T) T {
 }
 
 func disk(folder *deploy.Folder, n *layout.Node) host.Dir {
-	return host.Dir(deploy.Data(deploy.Bundle(folder.Dir, n.Name)))
+	return host.Dir(deploy.Data(deploy.NodeFolder(folder.Dir, n.Name)))
 }
 
 func TestABuildGivesTheRootsOfLiveEpochs(t *testing.T) {

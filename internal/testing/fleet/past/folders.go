@@ -53,7 +53,7 @@ func (b *build) home(n *layout.Node) *deploy.Folder {
 	return b.folder
 }
 
-func (b *build) bundle(n *layout.Node) string { return deploy.Bundle(b.home(n).Dir, n.Name) }
+func (b *build) bundle(n *layout.Node) string { return deploy.NodeFolder(b.home(n).Dir, n.Name) }
 
 func (b *build) data(n *layout.Node) string { return deploy.Data(b.bundle(n)) }
 

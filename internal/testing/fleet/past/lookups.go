@@ -128,7 +128,7 @@ func (b *build) fillLookup(ctx context.Context, n *layout.Node) error {
 		disks[i] = host.Dir(path)
 	}
 	server, err := lookup.New(&role.Env{
-		Self: n.Identity, Host: host.OS{}, Disk: disks[0], Mirror: disks[1], Net: borrower{b.net}, Mux: new(rpc.Mux),
+		Self: n.Identity, Host: host.OS{}, Disk: disks[0], SecondDisk: disks[1], Net: borrower{b.net}, Mux: new(rpc.Mux),
 		Scheduler: admission.New(host.OS{}, b.Workers, admission.Unlimited), Layout: b.folder.Layout, Logger: slog.New(slog.DiscardHandler),
 	}, lookup.Options{VRFSeed: b.VRF, Placement: b.PlacementKey(), Budget: b.folder.Resources(n.Process()).Memory / 2, Workers: b.Workers})
 	if err != nil {
@@ -150,7 +150,7 @@ func (b *build) allLookupFolders() (folders []string) {
 
 // lookupFolders returns a lookup server's data folder, and its second folder if it has one.
 func (b *build) lookupFolders(n *layout.Node) []string {
-	folders := []string{deploy.Data(deploy.Bundle(b.folder.Dir, n.Process()))}
+	folders := []string{deploy.Data(deploy.NodeFolder(b.folder.Dir, n.Process()))}
 	if n.Server != "" {
 		folders[0] = deploy.InstanceData(folders[0], n.Log)
 	}

@@ -39,7 +39,7 @@ func (m *Machine) Echo(ctx context.Context) error {
 	if i < 0 {
 		return nil
 	}
-	bundle, err := deploy.Open(deploy.Bundle(m.Dir, nodes[i].Name))
+	bundle, err := deploy.Open(deploy.NodeFolder(m.Dir, nodes[i].Name))
 	if err != nil {
 		return err
 	}
