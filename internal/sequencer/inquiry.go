@@ -67,6 +67,8 @@ func (q inquiry) agreedState(ctx context.Context, replicas []*layout.Node) (*sta
 	if err != nil {
 		if len(q.log.VotingCells()) == 1 {
 			err = fmt.Errorf("%w; if a replica of the only voting cell stays copying, empty nothing, and use \"keyferry recover\"", err)
+		} else {
+			err = fmt.Errorf("%w; start it, or if it is dead and another cell has its partitions, start it with an empty data/", err)
 		}
 		return nil, fmt.Errorf("every replica must say where the log ends: %w", err)
 	}
@@ -98,7 +100,8 @@ func (q inquiry) agreedState(ctx context.Context, replicas []*layout.Node) (*sta
 	default:
 		return snapshot, nil
 	}
-	return nil, cmp.Or(err, fmt.Errorf("%s ends at %s, but %s at %s: let the cells catch up with each other, and try again",
+	return nil, cmp.Or(err, fmt.Errorf("%s ends at %s, but %s at %s: let the cells catch up with each other, and try again. "+
+		"If one stays behind, or on an epoch that most voting cells lack, and another cell has its partitions, start it with an empty data/",
 		replicas[voter].Name, describe(tip), replicas[differing].Name, describe(tips[differing])))
 }
 
@@ -167,7 +170,7 @@ func describe(tip *protocol.Tip) string {
 }
 
 // errWentBack reports that the replicas lack a signed head, and so cannot continue the log either.
-var errWentBack = errors.New("the replicas have gone back, and continuing from them would fork the log")
+var errWentBack = errors.New("the replicas have gone back, and continuing from them would fork the log: wipe nothing, and use \"keyferry recover\"")
 
 // askWitnesses returns what the witnesses hold, unless that shows that the log went past a resumed state.
 // It binds that state to any head that they hold for its pending epoch.
@@ -176,12 +179,12 @@ func (q inquiry) askWitnesses(ctx context.Context, resumed *state.Snapshot) ([]*
 	head, epochs := resumed.Head.Signed(), resumed.Cursor().Epochs
 	answers, err := askAll(ctx, q.host, q.net, protocol.WitnessStatus, q.log.Witnesses, reseedLimit)
 	if err != nil {
-		return nil, fmt.Errorf("every witness must say what it has seen: %w", err)
+		return nil, fmt.Errorf("every witness must say what it has seen: %w; start it, with an empty data/ only if its disk is lost", err)
 	}
 	for i, seen := range answers {
 		switch name := q.log.Witnesses[i].Name; {
 		case len(seen.Fork) > 0:
-			return nil, fmt.Errorf("%s holds evidence that the log has forked already", name)
+			return nil, fmt.Errorf("%s holds evidence that the log has forked already: wipe nothing, and use \"keyferry recover\"", name)
 		case seen.Head.Size > head.Size && !q.foretell(resumed, seen.Head), seen.Head.Size == head.Size && seen.Head.Root != head.Root:
 			return nil, fmt.Errorf("%s holds another head, of size %d: %w", name, seen.Head.Size, errWentBack)
 		case seen.Voted.Size > epochs: // most cells had that epoch on disk before it was reserved
