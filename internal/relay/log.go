@@ -150,7 +150,8 @@ func (l *log) anyServer(held kt.Size) uint32 {
 // popular label do edges prefer different holders. A lookup prefers another holder to one whose window is full.
 //
 // Where servers cache trails, any other lookup leaves its first holder only once that is much slower than the rest. If it went to whichever
-// was a little quicker, each holder would cache every label, and the misses would make all of them slow.
+// was a little quicker, each holder would cache every label, and the misses would make all of them slow. And such a log's lookups never spill
+// past the holders. Any other server would only pass them back, at twice the cost and outside the edge's window.
 func (l *log) tiers(hash *epoch.LabelHash, held kt.Size, popular bool, class *rpc.Class, room *tierRoom) []rpc.Tier {
 	t := l.table.Load()
 	if hash == nil {
@@ -162,14 +163,15 @@ func (l *log) tiers(hash *epoch.LabelHash, held kt.Size, popular bool, class *rp
 	}
 	holders := route.AppendPreferred(room.holders[:0], t.holders[t.bits.OfLabel(*hash)], t.bits, hash, shift)
 	others := rpc.Tier{Nodes: t.all.from(binary.BigEndian.Uint32(hash[4:]) + uint32(l.Order)), Class: class}
-	if class.Timed && t.trails && !popular && len(holders) > 1 {
-		return append(room.tiers[:0], rpc.Tier{Nodes: holders[:1], Class: class, Spills: true}, rpc.Tier{Nodes: holders[1:], Class: class, Spills: true}, others)
+	spills := !class.Timed || !t.trails
+	if !spills && !popular && len(holders) > 1 {
+		return append(room.tiers[:0], rpc.Tier{Nodes: holders[:1], Class: class, Spills: true}, rpc.Tier{Nodes: holders[1:], Class: class}, others)
 	}
 	if class.Timed && l.Full != nil {
 		first := max(slices.IndexFunc(holders, func(url string) bool { return !l.Full(url) }), 0)
 		holders[0], holders[first] = holders[first], holders[0]
 	}
-	return append(room.tiers[:0], rpc.Tier{Nodes: holders, Class: class, Spills: true}, others)
+	return append(room.tiers[:0], rpc.Tier{Nodes: holders, Class: class, Spills: spills}, others)
 }
 
 // tierRoom is the memory for one result of tiers.

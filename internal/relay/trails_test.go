@@ -2,6 +2,7 @@ package relay_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/relay"
 	"keyferry.example/keyferry/internal/transport/token"
+	"keyferry.example/keyferry/kt"
 )
 
 // startCells has three cells of two replicas answer in place of the lookup servers.
@@ -74,5 +76,26 @@ func TestLookupServersDoNotInheritTheRulesOfLookupCellsBesideThem(t *testing.T) 
 	}
 	if w.addServer("old"); relay.Describe(w.Layout).Logs[0].Trails {
 		t.Error("lookup servers are said to cache trails")
+	}
+}
+
+func TestLookupsStayWithHoldersThatAreAllSlow(t *testing.T) {
+	w := startCells(t)
+	slow := []string{"https://old-0", "https://old-2", "https://old-4"}
+	for _, url := range slow {
+		w.delays[url] = 200 * time.Millisecond
+	}
+	answered, strays := len(w.load(3000)), 0
+	for _, call := range w.calls {
+		search, err := kt.ParseSearchRequest(call.Body)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if theirs := epoch.Bits(4).OfLabel(placement.Hash(search.Label)) < 8; theirs != slices.Contains(slow, call.url) {
+			strays++
+		}
+	}
+	if strays > 0 || answered != 3000 {
+		t.Errorf("%d of %d calls went to a server that could only pass them on, and %d lookups were answered", strays, len(w.calls), answered)
 	}
 }
