@@ -43,3 +43,10 @@ One wrong guess: we expected a lookup to raise the alarm when the successor reco
 tombstone, because the tombstone alone leads to the successor. Monitoring raises the alarm, and the transcript says so.
 
 No second client has been written from the page. Receipts, the list of addresses, auditors and cut responses have no vectors.
+
+## Private words
+
+A bundle is now only `public.json`, and a trail only a cached path, whose name stays because metrics carry it. We renamed by text, which
+went wrong three times before anything landed: the chart's mount path `/bundle`, a third kind of bundle in `consensus`, and "trail" as a verb.
+Listing every changed string literal and every changed line outside Go is the check to repeat. The comments that began "is that of" or
+"is for" are rewritten, except in `admission`, `relay` and `testing/fleet`.
