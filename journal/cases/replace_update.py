@@ -87,6 +87,14 @@ func appUpdate_N(device appDevice_N, ctx appcontext.Context, label, value []byte
 	}
 	return answer, err
 }
+
+// appShown_N takes a flagged answer out of its error, so that the case sees the value and the flag as before.
+func appShown_N(answer appclient.Answer, err error) (appclient.Answer, error) {
+	if reverted, ok := apperrors.AsType[*appclient.RevertedError](err); ok {
+		return reverted.Answer, nil
+	}
+	return answer, err
+}
 """
 
 # The programs in other languages repeat no call, so they only take their base from own.
@@ -99,7 +107,10 @@ WRAPPERS = (
 
 def rewrite(program: Path, suffix: str) -> None:
     """Rewrites one file. Its helpers have a suffix of their own, since a folder may hold one program or several."""
-    for rule in ("a.Update(b, c, d) -> appUpdate_N(a, b, c, d)", "a.Own(b, c) -> appOwn_N(a, b, c)"):
+    rules = ["a.Update(b, c, d) -> appUpdate_N(a, b, c, d)", "a.Own(b, c) -> appOwn_N(a, b, c)"]
+    if ".Reverted" in program.read_text():
+        rules.append("a.Lookup(b, c) -> appShown_N(a.Lookup(b, c))")
+    for rule in rules:
         subprocess.run(["gofmt", "-w", "-r", rule, program], check=True)
     source = re.sub(r"(?m)^package \w+\n", lambda clause: clause[0] + IMPORTS, program.read_text(), count=1) + APP
     program.write_text(re.sub(r"\b(app[A-Z]\w*)_N\b", rf"\1_{suffix}", source))
