@@ -19,6 +19,7 @@ INSIST = {
     "--head": "admitted/05 admitted/10 admitted/14 admitted/19 leads/15 outside/05 publish/02 rescue/01 rescue/08 vault/05 vault/08 vault/10 vault/14",
     "--nodes-down": "admitted/05 admitted/10 argued/02 leads/15 storage/09",
     "--including-unknown": "admitted/05 vault/01 vault/16",
+    "--erasures-gathered": "rescue/09 upgrade/03",
 }
 
 
@@ -36,7 +37,7 @@ def seat_operator(case: Path) -> None:
     """Puts operator/keyferry on a case's PATH."""
     name = f"{case.parent.name}/{case.name.split('-')[0]}"
     flags = " ".join(flag for flag, cases in INSIST.items() if name in cases.split())
-    line = f'export KEYFERRY_ITSELF=$(command -v keyferry) PATH=$(cd "$(dirname "$0")/../../.operator" && pwd):$PATH INSIST="{flags}"'
+    line = f'export KEYFERRY_ITSELF=${{KEYFERRY_ITSELF:-$(command -v keyferry)}} PATH=$(cd "$(dirname "$0")/../../.operator" && pwd):$PATH INSIST="{flags}"'
     if any(re.search(r"objects_with|holding\(", story.read_text()) for story in case.glob("show.py")):
         line += " PURGES=1"  # it searches a backup for an erased value, which by default now stays for a week
     first, rest = (case / "show.sh").read_text().split("\n", 1)
@@ -79,6 +80,10 @@ edit("edge/05/show.py", r'''"rate = 2000\n" if''', r''''rate = 2000\nissuer = "%
 
 # The app stores each base with its queued value, as the changelog says.
 edit("phone/06/show.sh", "contact() {", "export APP_OUTBOX=$T\ncontact() {")
+edit("phone/11/show.sh", "phone() {", "export APP_OUTBOX=$T\nphone() {")
+edit("record/95/phone.go", "\t\tm := &mortal{", '\t\tos.Setenv("APP_OUTBOX", dir)\n\t\tm := &mortal{')
+# This device must write before it owns the label, so its base is a lookup's.
+edit("phone/01/phone.go", 'appUpdate_a50bcf(phone, ctx, label, []byte("own-key"))', 'phone.Replace(ctx, must(phone.Lookup(ctx, label)), []byte("own-key"))')
 
 # Dropping a token key ends once the nodes have the new config/, so the operator repeats it then.
 for story, run in ("vault/03", "must"), ("admitted/13", "insist"), ("admitted/20", "insist"):
@@ -112,3 +117,19 @@ edit("quorum/07/show.py", '''    for m in running + [new]:
 edit("quorum/07/show.py", '    need(until(lambda: lab.kf("reserve", "old").returncode == 0, 30), "reserve failed")\n', "")
 # These two are about a cluster in the middle of its roll, so they start from 0.6.1.
 edit("upgrade/01/lab.py upgrade/07/lab.py", "KEYFERRY_0_5", "KEYFERRY_0_6_1")
+# This one is about stored data, which still opens. The replica has converted it before its sequencer is upgraded.
+edit("upgrade/02/case.py", "    if stays_up(25):\n", '    if stays_up(25):\n        roll(*role("sequencers"))\n')
+
+# A log with one witness now waits for `vouch` once that has restarted.
+edit("operator/05/show.sh", 'within 30 ready || unfit "$n did not restart"',
+     """within 30 eval 'ready || { run keyferry vouch --dir "$D" old "$(status ".logs[0].tree_size")"; false; }' || unfit "$n did not restart\"""")
+# status now has a state of its own for a node that refuses the folder, and used to call it down.
+edit("operator/05/show.sh", 'select(.state != "down")', 'select(.state != "down" and .state != "refuses-certificate")')
+
+# These passed before they reached their check, and are now stricter.
+edit("vault/14/show.py", "json.dumps(root)", "json.dumps(root, indent=1)")
+edit("edge/02/show.py", '* 32), limited, now())', '* 32), token("--only", "friend"), now())')
+# It ended once any message named the edges. It now publishes the archive, and goes on to restart the edge.
+edit("edge/11/show.py", 'archive = "https://%s/keys"', 'archive = "http://%s/archive"')
+edit("edge/11/show.py", "# The runbook,", 'spawn("www", sys.executable, "-m", "http.server", "-b", "127.0.0.1", "-d", OPS, str(ports["archive"]))\n# The runbook,')
+edit("edge/11/show.py", "if any(re.search(", "if False and any(re.search(")

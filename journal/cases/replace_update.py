@@ -87,7 +87,9 @@ func appUpdate_N(device appDevice_N, ctx appcontext.Context, label, value []byte
 	}
 	return answer, err
 }
+"""
 
+SHOWN = """
 // appShown_N takes a flagged answer out of its error, so that the case sees the value and the flag as before.
 func appShown_N(answer appclient.Answer, err error) (appclient.Answer, error) {
 	if reverted, ok := apperrors.AsType[*appclient.RevertedError](err); ok {
@@ -108,11 +110,11 @@ WRAPPERS = (
 def rewrite(program: Path, suffix: str) -> None:
     """Rewrites one file. Its helpers have a suffix of their own, since a folder may hold one program or several."""
     rules = ["a.Update(b, c, d) -> appUpdate_N(a, b, c, d)", "a.Own(b, c) -> appOwn_N(a, b, c)"]
-    if ".Reverted" in program.read_text():
+    if reads_flag := ".Reverted" in program.read_text():
         rules.append("a.Lookup(b, c) -> appShown_N(a.Lookup(b, c))")
     for rule in rules:
         subprocess.run(["gofmt", "-w", "-r", rule, program], check=True)
-    source = re.sub(r"(?m)^package \w+\n", lambda clause: clause[0] + IMPORTS, program.read_text(), count=1) + APP
+    source = re.sub(r"(?m)^package \w+\n", lambda clause: clause[0] + IMPORTS, program.read_text(), count=1) + APP + SHOWN * reads_flag
     program.write_text(re.sub(r"\b(app[A-Z]\w*)_N\b", rf"\1_{suffix}", source))
 
 
