@@ -165,7 +165,7 @@ func (h *holdings) isTombstoned(ctx context.Context, store *paged.Store, q *quer
 // borrowAhead implements route.Options.Borrow.
 func (h *holdings) borrowAhead(v *follow.View, q *query.Query, size kt.Size) {
 	if store := storeOf(v); borrows(store, q) {
-		h.borrower.join(store, q, size)
+		h.borrower.Begin(q, size, store.Head().Size())
 	}
 }
 

@@ -87,7 +87,7 @@ func New(env *role.Env, o Options) (*Server, error) {
 	held.borrower = newBorrower(env, locator)
 	confirmed := func(head *epoch.Head) {
 		held.cell.Remember(head)
-		held.borrower.forget()
+		held.borrower.Forget()
 	}
 	held.follower = follow.New(env, locator, follow.Options{
 		Configuration: config, Storage: storage, Confirmed: confirmed, ReadErasures: held.readErasures, CheckErasures: held.checkErasures,

@@ -28,6 +28,7 @@ type log struct {
 	mark      atomic.Pointer[headMark]
 	turn      atomic.Uint32 // spreads the requests that any server can answer
 	recent    route.RecentLabels
+	demand    demand
 
 	// An update's wait and its failure say little of how its server reads, so the two are judged apart.
 	readers, writers rpc.Peers
@@ -105,6 +106,7 @@ type table struct {
 	all     ring
 	holders [][]string // by partition
 	trails  bool       // see Shares.Trails
+	borrows bool       // see Shares.Borrows
 }
 
 // ring is a list twice over, so that each rotation of the list is a slice of it.
@@ -118,7 +120,7 @@ func (r ring) from(n uint32) []string {
 }
 
 func newTable(s *Shares) *table {
-	t := &table{bits: s.PartitionBits, regions: map[string]string{}, trails: s.Trails}
+	t := &table{bits: s.PartitionBits, regions: map[string]string{}, trails: s.Trails, borrows: s.Borrows}
 	for _, server := range s.Servers {
 		t.servers, t.regions[server.URL] = append(t.servers, server.URL), server.Region
 	}
@@ -152,6 +154,7 @@ func (l *log) anyServer(held kt.Size) uint32 {
 // Where servers cache trails, any other lookup leaves its first holder only once that is much slower than the rest. If it went to whichever
 // was a little quicker, each holder would cache every label, and the misses would make all of them slow. And such a log's lookups never spill
 // past the holders. Any other server would only pass them back, at twice the cost and outside the edge's window.
+// But a label with more lookups than its holders could bear goes round a stretch of servers, which borrow its record.
 func (l *log) tiers(hash *epoch.LabelHash, held kt.Size, popular bool, class *rpc.Class, room *tierRoom) []rpc.Tier {
 	t := l.table.Load()
 	if hash == nil {
@@ -163,6 +166,12 @@ func (l *log) tiers(hash *epoch.LabelHash, held kt.Size, popular bool, class *rp
 	}
 	holders := route.AppendPreferred(room.holders[:0], t.holders[t.bits.OfLabel(*hash)], t.bits, hash, shift)
 	others := rpc.Tier{Nodes: t.all.from(binary.BigEndian.Uint32(hash[4:]) + uint32(l.Order)), Class: class}
+	if class.Timed && t.borrows {
+		if wide := widthFor(l.demand.note(hash, l.Host.Uptime()), len(t.servers), len(holders)); wide > 0 && popular {
+			first := binary.BigEndian.Uint32(hash[4:])>>1 + l.turn.Add(1)%uint32(wide)
+			return append(room.tiers[:0], rpc.Tier{Nodes: t.all.from(first)[:min(wide, 4)], Class: class}, rpc.Tier{Nodes: holders, Class: class}, others)
+		}
+	}
 	spills := !class.Timed || !t.trails
 	if !spills && !popular && len(holders) > 1 {
 		return append(room.tiers[:0], rpc.Tier{Nodes: holders[:1], Class: class, Spills: true}, rpc.Tier{Nodes: holders[1:], Class: class}, others)

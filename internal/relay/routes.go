@@ -66,6 +66,8 @@ type Shares struct {
 	Holders       [][]int    `json:"holders"` // by partition, indexes into Servers
 	// Trails says that the servers cache trails, so that a label costs several times as much at a holder that is seldom asked for it.
 	Trails bool `json:"trails,omitempty"`
+	// Borrows says that each of those servers borrows the record of a label that it is often asked about, and answers by itself.
+	Borrows bool `json:"borrows,omitempty"`
 }
 
 // Server is one server that takes phones' requests for a log.
@@ -91,6 +93,7 @@ func Describe(c *layout.Cluster) *Cluster {
 func sharesOf(l *layout.Log) Shares {
 	s, servers := Shares{Name: l.Name, Configuration: l.Configuration, PartitionBits: l.PartitionBits}, layout.AcrossRegions(l.Entrances())
 	s.Trails = len(l.Lookups) == 0 && slices.ContainsFunc(l.Cells, l.CachesTrails)
+	s.Borrows = s.Trails && slices.ContainsFunc(l.Cells, func(c *layout.Cell) bool { return c.Lookups && l.CachesTrails(c) })
 	for _, n := range servers {
 		s.Servers = append(s.Servers, Server{URL: n.URL(), Region: n.Region})
 	}

@@ -2,10 +2,13 @@ package relay_test
 
 import (
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/relay"
@@ -97,5 +100,49 @@ func TestLookupsStayWithHoldersThatAreAllSlow(t *testing.T) {
 	}
 	if strays > 0 || answered != 3000 {
 		t.Errorf("%d of %d calls went to a server that could only pass them on, and %d lookups were answered", strays, len(w.calls), answered)
+	}
+}
+
+// The lookups follow a Zipf law of 0.9 over 40 million labels, at one edge's rate, and go to seven lookup cells of 64.
+func TestNoServerOfManyGetsMuchMoreThanItsShareOfTheLookups(t *testing.T) {
+	const cells, width, lookups = 7, 64, 90_000
+	w := start(t)
+	old := w.Layout.Log("old")
+	old.Lookups, old.PartitionBits = nil, 8
+	for i := range cells {
+		c := &layout.Cell{Name: fmt.Sprint(i), Lookups: true}
+		for j := range epoch.Partition(width) {
+			name := fmt.Sprint("old-", width*i+int(j))
+			c.Replicas = append(c.Replicas, &layout.Node{Identity: layout.Identity{Name: name}, Public: name, Partitions: epoch.Range{First: 4 * j, End: 4*j + 4}})
+		}
+		old.Cells = append(old.Cells, c)
+	}
+	w.revision++
+	w.Sleep(10 * time.Second)
+	w.refuse = func(_ string, q *api.Request) error {
+		if q.Op == api.OpSearch {
+			return api.Errorf(api.NotFound, "a proof would only slow the test")
+		}
+		return nil
+	}
+	got, random := map[string]float64{}, rand.New(rand.NewPCG(1, 2))
+	for range lookups {
+		rank := math.Pow(1+random.Float64()*(math.Pow(40e6, 0.1)-1), 10)
+		w.calls = nil
+		_, _ = w.search(fmt.Sprint(int(rank)), phone) // which is refused
+		got[w.calls[0].url] += 1.0 * cells * width / lookups
+		w.Sleep(time.Millisecond)
+	}
+	// One edge prefers one holder for a popular label, and other edges the others.
+	var busiest float64
+	for j := range width {
+		var sum float64
+		for _, c := range old.Cells {
+			sum += got[c.Replicas[j].URL()]
+		}
+		busiest = max(busiest, sum/cells)
+	}
+	if t.Logf("the busiest holders have %.2f times the mean", busiest); busiest > 1.35 {
+		t.Fail()
 	}
 }

@@ -24,11 +24,16 @@ type holdings struct {
 	erasures *erasure.Reader
 	recent   route.RecentLabels
 	deepTops *kt.TopCache
+	standIn  standIn
 }
 
 func (h *holdings) NewSession() read.Session { return &session{holdings: h} }
 
-func (h *holdings) HasLeft(_ context.Context, v *follow.View, q *query.Query, size kt.Size) (bool, error) {
+func (h *holdings) HasLeft(ctx context.Context, v *follow.View, q *query.Query, size kt.Size) (bool, error) {
+	if q.Borrows {
+		borrowed, err := h.borrowLadder(ctx, v, q, size)
+		return err == nil && (borrowed.tombstoned || v.SealedAt(size)), err
+	}
 	return sealedOr((*store.Record).Tombstoned, v, h.bits, q.Hash, size)
 }
 
@@ -94,9 +99,10 @@ func (h *holdings) inEdgesOrder(place *cell.Place, hash *epoch.LabelHash, ownFir
 
 type session struct {
 	*holdings
-	query  *query.Query
-	prefix cell.Reader
-	stored labelReader
+	query    *query.Query
+	prefix   cell.Reader
+	stored   labelReader
+	borrowed borrowedLabel
 }
 
 func (s *session) Open(ctx context.Context, q *query.Query, v *follow.View, size kt.Size) (readers read.Readers, err error) {
@@ -112,6 +118,9 @@ func (s *session) Open(ctx context.Context, q *query.Query, v *follow.View, size
 		err = s.openLevels(&readers, &q.Top, size)
 	case q.Op == api.OpTop && s.cell.Place().Own().Lookups: // another cell's peers may be of 0.6.1, which gives no levels
 		readers.Prefix, readers.Tops = cell.Landmarks{Reader: &s.prefix}, s.deepTops
+	case q.Borrows:
+		s.borrowed.query, s.borrowed.vrf, readers.Label = q, s.preparer.VRF, &s.borrowed
+		s.borrowed.ladder, err = s.borrowLadder(ctx, v, q, size)
 	case q.NeedsHolder():
 		s.stored.query, s.stored.vrf = q, s.preparer.VRF
 		if err = v.Disk().AwaitLabel(q.Hash, &q.Turn); err == nil {
@@ -129,7 +138,7 @@ func (s *session) Judge(err error) error { return err }
 
 func (s *session) Close() {
 	s.query.Remote = s.query.Remote || s.prefix.Called()
-	s.query, s.stored.query = nil, nil
+	s.query, s.stored.query, s.borrowed = nil, nil, borrowedLabel{}
 	s.stored.Release()
 }
 

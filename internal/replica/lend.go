@@ -12,9 +12,19 @@ import (
 
 var errSealedValue = api.Errorf(api.Forbidden, "a sealed log lends no value but a tombstone")
 
-// lendRecord implements paged.BorrowCall. A sealed log's erasures come in no epoch, so no head would tell the borrower
-// to drop a copy. Such a log therefore lends only what is never erased.
+// lendRecord implements paged.BorrowCall.
 func (r *Replica) lendRecord(ctx context.Context, q *paged.BorrowRequest) (*paged.Borrowed, error) {
+	return lend(ctx, r, q, paged.Lend)
+}
+
+// lendLadder implements ladderCall.
+func (r *Replica) lendLadder(ctx context.Context, q *paged.BorrowRequest) (*ladder, error) {
+	return lend(ctx, r, q, ladderOf)
+}
+
+// lend returns a copy of a record. A sealed log's erasures come in no epoch, so no head would tell the borrower
+// to drop a copy. Such a log therefore lends only what is never erased.
+func lend[R any](ctx context.Context, r *Replica, q *paged.BorrowRequest, copyOf func(*store.Record) *R) (*R, error) {
 	v, err := r.follower.Await(ctx, q.Reached, follow.LagLimit)
 	if err != nil {
 		return nil, err
@@ -32,5 +42,5 @@ func (r *Replica) lendRecord(ctx context.Context, q *paged.BorrowRequest) (*page
 	if v.Head.Final && record.Count() > 0 && !record.Tombstoned() {
 		return nil, errSealedValue
 	}
-	return paged.Lend(&record), v.Store.Err()
+	return copyOf(&record), v.Store.Err()
 }

@@ -18,6 +18,7 @@ import (
 	"keyferry.example/keyferry/internal/serve/cell"
 	"keyferry.example/keyferry/internal/serve/erasure"
 	"keyferry.example/keyferry/internal/serve/follow"
+	"keyferry.example/keyferry/internal/serve/loan"
 	"keyferry.example/keyferry/internal/serve/read"
 	"keyferry.example/keyferry/internal/serve/route"
 	"keyferry.example/keyferry/internal/store"
@@ -101,9 +102,14 @@ func (r *Replica) assemble(locator *cell.Locator, config *kt.Configuration, o Op
 	if r.dropTops = func() {}; locator.Place().Own().Lookups {
 		r.dropTops = r.cell.KeepTops(r.env.Disk)
 	}
+	r.holdings.standIn.Borrower = loan.New(r.env, ladderCall, r.holdings.lenders, (*ladder).bytes)
+	confirmed := func(head *epoch.Head) {
+		r.cell.Remember(head)
+		r.holdings.standIn.Forget()
+	}
 	// An epoch's work comes all at once. It gets only some of the cores, so that lookups go on.
 	r.follower = follow.New(r.env, locator, follow.Options{
-		Configuration: config, Incoming: r.cell.Expect, Confirmed: r.cell.Remember, TopSize: r.cell.TopSize,
+		Configuration: config, Incoming: r.cell.Expect, Confirmed: confirmed, TopSize: r.cell.TopSize,
 		ReadErasures: r.readErasures, CheckErasures: r.checkErasures,
 		Storage: follow.Files{
 			Env: r.env, Locator: locator, Budget: stored, Cache: o.FileCache, Striped: r.cache.Budget > 0, Workers: (o.Workers + 1) / 2, Window: config.Window,
@@ -123,6 +129,7 @@ func (r *Replica) assemble(locator *cell.Locator, config *kt.Configuration, o Op
 	r.router = route.New(r.env, route.Options{
 		Configuration: config, Follower: r.follower, Read: reads, Placement: o.Placement,
 		Peers: r.cell.Peers(), Holds: r.holdings.holds, Holders: r.holdings.holders, Update: r.writer.update,
+		BorrowsFor: r.holdings.borrowsFor,
 	})
 	return nil
 }
@@ -131,6 +138,7 @@ func (r *Replica) handle(mux *rpc.Mux) {
 	r.follower.Relay(mux)
 	protocol.Ask.HandleFrom(mux, r.router.ServeAsk)
 	paged.BorrowCall.Handle(mux, r.lendRecord)
+	ladderCall.Handle(mux, r.lendLadder)
 	protocol.ProveEnding.Handle(mux, r.router.ProveEnding)
 	reservedCall.Handle(mux, r.serveReserved)
 	protocol.EntryOf.Handle(mux, r.serveEntryOf)

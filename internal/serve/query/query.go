@@ -34,6 +34,8 @@ type Query struct {
 	TokenKey tokenkey.Use
 	// Remote is set by whatever calls another server on the query's behalf. The router then counts the search as such, and does not reuse its memory.
 	Remote bool
+	// Borrows says that a replica which does not hold the label is to answer with a borrowed record. The router sets it.
+	Borrows bool
 	// Settled says that this server has proved a user's current value, or lack of one, and that the phone need ask no other log.
 	Settled bool
 	// Unlisted marks a search that the token does not cover. Its answer must pass [Screen].

@@ -178,9 +178,16 @@ func (x *request) place(it *item) placing {
 	case x.view == nil:
 		it.obstacle = headless
 	case !x.Holds(x.view, &it.Query) && (!x.question.Here || !x.mayBorrow(&it.Query)):
-		it.obstacle = notHeld
+		if it.Borrows = x.isFirstLookup(it) && x.BorrowsFor != nil && x.BorrowsFor(x.view, &it.Query); !it.Borrows {
+			it.obstacle = notHeld
+		}
 	}
 	return place(situation{it.obstacle, x.isLookupServer(), x.question.Here, it.Writes()})
+}
+
+// isFirstLookup reports whether an item is a lone search for a current value, which no other server has passed on.
+func (x *request) isFirstLookup(it *item) bool {
+	return !x.isBatch() && !x.question.Here && it.AsksCurrent() && it.IsLoneSearch()
 }
 
 // mayBorrow reports whether any lookup server can answer a query, by borrowing its label's record. A server does so only for

@@ -41,6 +41,8 @@ type Options struct {
 	StandIns func(*query.Query) []string
 	// Borrow has a lookup server begin to borrow the record for a search at a size, unless it holds that. It does not wait.
 	Borrow func(*follow.View, *query.Query, kt.Size)
+	// BorrowsFor reports whether a replica should borrow the record for a lookup whose label it does not hold, and not pass that on.
+	BorrowsFor func(*follow.View, *query.Query) bool
 	// Update answers a query that writes, and that this server holds. A lookup server holds none.
 	Update func(ctx context.Context, q *query.Query, out []byte) (api.Reply, error)
 }
