@@ -10,10 +10,13 @@ import (
 // PathOf returns the path under which any server of a log answers phones for it.
 func PathOf(log string) string { return "/" + log }
 
-// Instance returns a shared lookup server's instance in a log. No name in a cluster file has a dot, so the instance's name is unique.
+// InstanceName names a shared lookup server's instance in a log. No name in a cluster file has a dot, so it is unique.
+func InstanceName(server, log string) string { return server + "." + log }
+
+// Instance returns a shared lookup server's instance in a log.
 func (n *Node) Instance(log *Log) *Node {
 	instance := *n
-	instance.Name, instance.Log, instance.Server, instance.Partitions = n.Name+"."+log.Name, log.Name, n.Name, log.PartitionBits.All()
+	instance.Name, instance.Log, instance.Server, instance.Partitions = InstanceName(n.Name, log.Name), log.Name, n.Name, log.PartitionBits.All()
 	return &instance
 }
 

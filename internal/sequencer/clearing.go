@@ -255,7 +255,8 @@ func (l *leader) release(ctx context.Context, command *state.Release) (*rpc.None
 }
 
 // describe adds to a sequencer's status the nodes that a move waits for.
-func (c *clearing) describe(status *protocol.Clearing, now *view) {
+func (c *clearing) describe(status *protocol.Clearing, now *view, log *layout.Log) {
+	status.Removed = now.Clearing.Unlisted(log)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !now.Clearing.Started {

@@ -177,7 +177,7 @@ func (s *sequencer) status() *protocol.SequencerState {
 	}
 	if l := s.leading.Load(); l != nil {
 		l.describeWait(status)
-		l.clearing.describe(status.Clearing, now)
+		l.clearing.describe(status.Clearing, now, s.env.Log())
 		status.MoversTrouble = l.holds.trouble(s.env.Host.Uptime())
 	}
 	for _, cell := range s.env.Log().VotingCells() {

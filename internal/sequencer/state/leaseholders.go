@@ -83,6 +83,20 @@ func Listed(log *layout.Log) (servers []Leaseholder) {
 	return servers
 }
 
+// Unlisted names the leaseholders that a log's layout does not list.
+func (g *Clearing) Unlisted(log *layout.Log) (names []string) {
+	listed := map[string]bool{}
+	for _, server := range Listed(log) {
+		listed[server.Name] = true
+	}
+	for _, l := range g.Leaseholders {
+		if !listed[l.Name] {
+			names = append(names, l.Name)
+		}
+	}
+	return names
+}
+
 func (s *Snapshot) enrol(servers []Leaseholder) {
 	g := &s.Clearing
 	g.Leaseholders = slices.Clone(g.Leaseholders)

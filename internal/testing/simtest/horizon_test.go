@@ -325,3 +325,16 @@ func TestNothingIsClearedUntilEverySequencerHasAnswered(t *testing.T) {
 	c.Net.Intercept = nil
 	c.eventually(time.Minute, "all have moved", func() bool { return c.progress().Done })
 }
+
+// An operator gives the word as soon as the machine is off, and not minutes later, when the move has stopped for it.
+func TestARemovedServerCanBeDeclaredOffBeforeAMoveWaitsForIt(t *testing.T) {
+	c, _ := slowMove(t, 1)
+	c.changeOld(func(l *layout.Log) { l.Cells = append(l.Cells, cutCell(l, "d", "a", 1)) })
+	c.awaitServing()
+	c.Sleep(3 * time.Second)
+	c.Machine("old-d-1").PowerCut()
+	c.changeOld(func(l *layout.Log) { l.Cells = l.Cells[:3] })
+	c.must(c.operator.DeclareOff(ctx, "old", []string{"old-d-1"}))
+	c.must(c.operator.Start(ctx, "old", operator.Pace{}))
+	c.eventually(5*time.Minute, "all have moved", func() bool { return c.progress().Done })
+}

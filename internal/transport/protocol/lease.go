@@ -112,6 +112,8 @@ type Clearing struct {
 	AwaitsLeases bool `json:"awaits_leases,omitempty"`
 	// Silent names the servers whose acknowledgement is overdue. Only a leader sets it.
 	Silent []string `json:"silent,omitempty"`
+	// Removed names the leaseholders that the layout no longer lists. They will never acknowledge, though none may be overdue yet. Only a leader sets it.
+	Removed []string `json:"removed,omitempty"`
 	// Unconfirmed names the sequencers that must say that they run this release before any rank is cleared. Only a leader sets it.
 	Unconfirmed []string `json:"unconfirmed,omitempty"`
 }
