@@ -7,6 +7,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/model/tokenkey"
 	"keyferry.example/keyferry/internal/platform/wire"
@@ -21,8 +22,25 @@ const (
 	bulkSubmitLimit   = 2 * time.Second
 )
 
-// submitsPerEpoch bounds a replica's calls with users' updates.
-const submitsPerEpoch = 12
+const (
+	// submitsPerEpoch bounds a replica's calls with users' updates.
+	submitsPerEpoch = 12
+	// leaderGap is the least mean time between all replicas' calls. Hundreds of replicas share no calls otherwise,
+	// and a call costs the leader far more than a write does.
+	leaderGap = 1250 * time.Microsecond
+)
+
+// submitGap returns the least time between the calls of a replica in some cell. Updates come to the lookup cells, or else
+// to the others. The gap is never over half an epoch, so it costs an update one at most.
+func submitGap(log *layout.Log, own *layout.Cell) time.Duration {
+	takers := 0
+	for _, c := range log.Cells {
+		if c.Lookups == own.Lookups {
+			takers += len(c.Replicas)
+		}
+	}
+	return min(max(leaderGap*time.Duration(takers), log.Period/submitsPerEpoch), log.Period/2)
+}
 
 // submit sends the writes that are due, and returns the size at which to look again.
 func (w *writer) submit(ctx context.Context, v *follow.View, changes []*change, deadline time.Duration) (kt.Size, error) {

@@ -42,14 +42,14 @@ func newWriter(n *node, reads *read.Path, o Options) (w *writer, err error) {
 	w = &writer{node: n, reads: reads, mostVersions: cmp.Or(o.MostVersions, protocol.MostVersions), sealers: n.env.Peers()}
 	w.gatePeers, w.gateCalls = n.env.Peers(), rpc.Class{Calls: mostLeftCalls, Timed: true}
 	w.precomputations.limit = int(o.Budget / precomputationShare / precomputationBytes)
-	period := n.cell.Place().Log.Period
 	w.bulk = newBulkQueue(n.env.Host)
 	w.updates = host.NewRounds(n.env.Host, w.submitRound)
 	w.updates.Rest = func(took time.Duration) time.Duration {
 		if n.env.Host.Uptime() < time.Duration(w.hurriedUntil.Load()) {
 			return 0
 		}
-		return period/submitsPerEpoch - took
+		place := n.cell.Place()
+		return submitGap(place.Log, place.Own()) - took
 	}
 	if w.stampKey, err = hkdf.Key(sha256.New, o.VRFSeed[:], nil, "keyferry stamps", sha256.Size); err != nil {
 		return nil, err
