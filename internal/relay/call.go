@@ -101,7 +101,7 @@ func (l *log) answer(ctx context.Context, request *api.Request, pass *token.Pass
 		return reply, nil
 	}
 	c.vouched = leased && q.Op == api.OpSearch && !q.Search.Version.Set && !q.Unlisted && !q.Curbed && !q.Closing && !c.grant.Owner
-	c.popular = c.hash != nil && q.Op == api.OpSearch && !c.grant.Owner && l.recent.Repeats(c.hash)
+	c.popular = c.hash != nil && q.Op == api.OpSearch && !c.grant.Owner && l.recent.Repeats(c.hash, len(l.table.Load().servers))
 	reply, err := c.forward(ctx)
 	if err == nil {
 		l.kept.noteSeal(q, reply)

@@ -68,7 +68,7 @@ func (h *holdings) holders(q *query.Query) (readTier, replicas []string) {
 			replicas = append(replicas, name)
 		}
 	}
-	if q.Lane == cell.Urgent && gathersForPhones(place) && len(entrances) <= cell.MostSharingCells && !h.recent.Repeats(&q.Hash) {
+	if q.Lane == cell.Urgent && gathersForPhones(place) && len(entrances) <= cell.MostSharingCells && !h.recent.Repeats(&q.Hash, len(entrances)*len(place.Own().Replicas)) {
 		entrances = h.inEdgesOrder(place, &q.Hash, entrances)
 	}
 	if place.Own().Lookups {

@@ -42,7 +42,7 @@ func (h *holdings) lenders(hash epoch.LabelHash) []string {
 // borrowsFor implements route.Options.BorrowsFor. A sealed log lends no value.
 func (h *holdings) borrowsFor(v *follow.View, q *query.Query) bool {
 	return h.cell.Place().Own().Lookups && h.cell.TopSize() > 0 && !v.Head.Final &&
-		h.standIn.recent.Repeats(&q.Hash) && h.standIn.HasLender(q.Hash)
+		h.standIn.recent.Repeats(&q.Hash, 1) && h.standIn.HasLender(q.Hash)
 }
 
 // borrowLadder returns the ladder of a query's label at a size that v has reached. It ends the query's turn if it must wait.

@@ -27,11 +27,14 @@ func AppendPreferred(to, holders []string, bits epoch.Bits, hash *epoch.LabelHas
 	return to
 }
 
-// RecentLabels has a mark of the labels of the last few hundred lookups. Its zero value is ready for concurrent use.
-type RecentLabels [256]atomic.Uint32
+// RecentLabels has a mark of the labels of the last few hundred lookups, or more where many servers share those.
+// Its zero value is ready for concurrent use.
+type RecentLabels [8192]atomic.Uint32
 
-// Repeats notes a lookup, and reports whether its label was among them.
-func (r *RecentLabels) Repeats(hash *epoch.LabelHash) bool {
-	mark := binary.BigEndian.Uint32(hash[len(hash)-4:])
-	return r[mark%uint32(len(r))].Swap(mark) == mark
+// Repeats notes a lookup, and reports whether its label was among them. However popular a label is, about one lookup in
+// as many as there are marks misses it, and goes to its first holder. So that gets a sixteenth of a server's share at most.
+func (r *RecentLabels) Repeats(hash *epoch.LabelHash, servers int) bool {
+	const fewestMarks, marksPerServer = 256, 16
+	mark, marks := binary.BigEndian.Uint32(hash[len(hash)-4:]), min(max(marksPerServer*servers, fewestMarks), len(r))
+	return r[mark%uint32(marks)].Swap(mark) == mark
 }

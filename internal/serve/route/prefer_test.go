@@ -2,6 +2,8 @@ package route
 
 import (
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"testing"
@@ -35,5 +37,31 @@ func TestAFailedHoldersLabelsAreDividedAmongAllTheOthers(t *testing.T) {
 		if len(used) != n {
 			t.Errorf("shifts spread a label over %d of %d holders", len(used), n)
 		}
+	}
+}
+
+// One edge's lookups follow a Zipf law of 0.9 over 40 million labels, in seven cells of 64. Its popular ones go to any holder alike.
+func TestNoFirstHolderOfManyGetsMuchMoreThanTheOtherHolders(t *testing.T) {
+	const cells, width, lookups = 7, 64, 400_000
+	var (
+		recent  RecentLabels
+		got     [width][cells]float64
+		holders = []string{"0", "1", "2", "3", "4", "5", "6"}
+		random  = rand.New(rand.NewPCG(1, 2))
+	)
+	for range lookups {
+		rank := math.Pow(1+random.Float64()*(math.Pow(40e6, 0.1)-1), 10)
+		hash, shift := new(epoch.PlacementKey).Hash([]byte(strconv.Itoa(int(rank)))), uint32(0)
+		if recent.Repeats(&hash, cells*width) {
+			shift = random.Uint32N(cells)
+		}
+		got[epoch.Bits(6).OfLabel(hash)][slices.Index(holders, AppendPreferred(nil, holders, 8, &hash, shift)[0])]++
+	}
+	var worst float64
+	for _, each := range got {
+		worst = max(worst, (slices.Max(each[:])-slices.Min(each[:]))/(lookups/cells/width))
+	}
+	if t.Logf("holders differ by %.2f of a server's mean load at most", worst); worst > 0.6 {
+		t.Fail()
 	}
 }
