@@ -47,6 +47,8 @@ type Options struct {
 	// Mirror, if set, is a second deployment with the same keys and other nodes' names, whose first log gets the
 	// same past. Its replicas build every tree, so that the others need only take the files.
 	Mirror *deploy.Folder
+	// Lent says that enough machines with no replica take part to hash all entries. The replicas' machines then only append them.
+	Lent bool
 	// Workers defaults to the number of cores. Each holds one shard of a partition in memory at a time.
 	Workers int
 	// Progress may be nil. Only the machine of the first replica reports any.
@@ -209,6 +211,9 @@ func (b *build) work(ctx context.Context, s stage, do func(ctx context.Context, 
 	fingerprint := b.fingerprint()
 	if b.Mirror != nil && len(b.replicas) > 0 && b.home(b.replicas[0]) != b.Mirror {
 		return nil // it has few cores, and needs them for what the builders send
+	}
+	if s == hashingEntries && b.Lent && len(b.replicas) > 0 {
+		return nil
 	}
 	return host.All(ctx, host.OS{}, slices.Repeat([]func(context.Context) error{func(ctx context.Context) error {
 		for q := (claim{Fingerprint: fingerprint, Worker: newWorkerID(), Stage: s}); ; {

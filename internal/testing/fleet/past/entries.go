@@ -28,7 +28,7 @@ const changesAtOnce = 1 << 21
 // prefixRoots works out those from one entry up to the one before another.
 func (b *build) prefixRoots(ctx context.Context, from, to kt.Position) ([]prefixRoot, error) {
 	changes := make([]rootChanges, len(b.shares))
-	err := host.Each(host.OS{}, len(b.shares), len(b.shares), func(i int) error {
+	err := b.eachShare(func(i int) error {
 		part, err := call(ctx, b.net, changesCall, b.shares[i].builder, &changesRequest{b.shares[i].partitions, from, to})
 		if err == nil {
 			changes[i] = *part

@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"fmt"
 
-	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/write"
 	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/store/record"
@@ -49,7 +48,7 @@ func (b *build) proveLabels(ctx context.Context, job int) error {
 			return err
 		}
 	}
-	return host.Each(host.OS{}, len(b.shares), len(b.shares), func(i int) error {
+	return b.eachShare(func(i int) error {
 		q := &parcel{Job: job}
 		for _, p := range b.shares[i].partitions {
 			q.Pieces = append(q.Pieces, piece{p, pieces[p].Leaves, pieces[p].Labels})

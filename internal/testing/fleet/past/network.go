@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -17,16 +18,24 @@ import (
 
 const (
 	// patience is how long a machine may be out of reach, as it is until its process has started.
-	patience = time.Minute
+	patience = 3 * time.Minute
 	// fanOut is how many replicas one job sends megabytes to at a time.
-	fanOut     = 16
-	retryPause = 100 * time.Millisecond
-	drainLimit = 10 * time.Second
+	fanOut = 16
+	// buildersAtOnce is how many builders one job calls at a time. If a thousand machines dial all of them together, few handshakes end in time.
+	buildersAtOnce = 32
+	retryPause     = 100 * time.Millisecond
+	drainLimit     = 10 * time.Second
 )
 
 // call makes a call, for as long as it takes, and repeats it after a failure that may pass.
 func call[Q, A any](ctx context.Context, net rpc.Network, m rpc.Method[Q, A], to *layout.Node, q *Q) (*A, error) {
 	return persist(ctx, to.Name, func() (*A, error) { return m.Call(ctx, net, to.Name, q, host.Forever) })
+}
+
+// eachShare calls do for every builder's index. Each caller starts at another, so that none has all their first calls at once.
+func (b *build) eachShare(do func(i int) error) error {
+	first := rand.N(len(b.shares))
+	return host.Each(host.OS{}, len(b.shares), buildersAtOnce, func(i int) error { return do((first + i) % len(b.shares)) })
 }
 
 // persist repeats an attempt to reach a callee after each failure that may pass, until its patience ends.

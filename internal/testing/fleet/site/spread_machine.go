@@ -115,6 +115,8 @@ func (m *Machine) Build(ctx context.Context, progress io.Writer) error {
 	options := past.Options{Nodes: m.Nodes, Lookups: true, Cells: max(builtCells, m.spec.Old.Cells), Progress: progress}
 	if m.mirror != nil {
 		options.Mirror = m.mirror.Folder
+	} else {
+		options.Lent = 2*len(m.spec.Generators()) >= len(m.Layout().Logs[0].Replicas())
 	}
 	return Found(ctx, m.measured.Folder, plan, options)
 }
