@@ -117,6 +117,9 @@ func (r *Replica) assemble(locator *cell.Locator, config *kt.Configuration, o Op
 	})
 	if r.cache.Budget > 0 {
 		r.cell.KeepTrails(&r.cache, r.follower.Ready)
+		if locator.Place().Own().Lookups { // a voter has its time for votes
+			r.cell.FillTrails(ownLabels{r})
+		}
 	}
 	if r.follower.Audits.Enabled() {
 		auditfeed.Serve(r.env, r.cell, r.follower, o.Budget/auditShare)

@@ -243,7 +243,7 @@ func (c *content) verifyButForBlanks() (found record.Findings, err error) {
 	}
 	var r record.Record
 	var previous *epoch.LabelHash
-	first, last := hashesOf(c.bits, c.partition, 0, epoch.EndRank)
+	first, last := HashesOf(c.bits, c.partition, 0, epoch.EndRank)
 	err = c.scan(first, last, tree.MaxSize, &r, func(hash epoch.LabelHash) bool {
 		checked.Require(previous == nil || previous.Compare(hash) < 0, "its labels are out of order")
 		r.Stored.ExpectAllRecords()

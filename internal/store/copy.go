@@ -113,7 +113,7 @@ func (c *content) page(from bookmark) (*page, error) {
 		p.more, p.next, room = room <= 0, at, room-bytes
 		return !p.more
 	}
-	first, last := hashesOf(c.bits, c.partition, 0, epoch.EndRank)
+	first, last := HashesOf(c.bits, c.partition, 0, epoch.EndRank)
 	switch {
 	case from == bookmark{}:
 		from.key = *firstKey(c.bits, c.partition)

@@ -118,7 +118,7 @@ func (e *exporter) addLeaves() error {
 }
 
 func (e *exporter) addLabels() error {
-	first, last := hashesOf(e.bits, e.partition, 0, epoch.EndRank)
+	first, last := HashesOf(e.bits, e.partition, 0, epoch.EndRank)
 	if e.from.inLabels {
 		first = e.from.hash
 	}

@@ -23,8 +23,8 @@ func firstKey(bits epoch.Bits, p epoch.Partition) *kt.SearchKey {
 	return &key
 }
 
-// hashesOf returns the least and the greatest hash of a partition's labels with ranks in [from, to), which must not be empty.
-func hashesOf(bits epoch.Bits, p epoch.Partition, from, to epoch.Rank) (first, last epoch.LabelHash) {
+// HashesOf returns the least and the greatest hash of a partition's labels with ranks in [from, to), which must not be empty.
+func HashesOf(bits epoch.Bits, p epoch.Partition, from, to epoch.Rank) (first, last epoch.LabelHash) {
 	start := func(rank epoch.Rank) uint64 { return uint64(p)<<(64-bits) + uint64(rank)<<(32-bits) }
 	binary.BigEndian.PutUint64(first[:], start(from))
 	for i := range last {
@@ -56,9 +56,18 @@ func (s *Store) ScanAdded(p epoch.Partition, first kt.Position, size kt.Size, vi
 
 // ScanLabels shows visit the record of each label that a shard had at a size. It is valid only during the visit.
 func (s *Store) ScanLabels(bits epoch.Bits, shard epoch.Partition, size kt.Size, visit func(epoch.LabelHash, *Record)) error {
-	first, last := hashesOf(bits, shard, 0, epoch.EndRank)
+	first, last := HashesOf(bits, shard, 0, epoch.EndRank)
 	return s.scan(shard>>(bits-s.config.Bits), first, last, size, func(hash epoch.LabelHash, r *Record) bool {
 		visit(hash, r)
+		return true
+	})
+}
+
+// ScanRanks is ScanLabels for a partition's labels with ranks in [from, to).
+func (s *Store) ScanRanks(p epoch.Partition, from, to epoch.Rank, size kt.Size, visit func(*Record)) error {
+	first, last := HashesOf(s.config.Bits, p, from, to)
+	return s.scan(p, first, last, size, func(_ epoch.LabelHash, r *Record) bool {
+		visit(r)
 		return true
 	})
 }
@@ -67,7 +76,7 @@ func (s *Store) ScanLabels(bits epoch.Bits, shard epoch.Partition, size kt.Size,
 // It prefetches the records of earlier versions, so use it if visit reads those.
 func (s *Store) ScanLabelsFrom(first epoch.LabelHash, size kt.Size, visit func(epoch.LabelHash, *Record) bool) error {
 	p := s.config.Bits.OfLabel(first)
-	_, last := hashesOf(s.config.Bits, p, 0, epoch.EndRank)
+	_, last := HashesOf(s.config.Bits, p, 0, epoch.EndRank)
 	return s.scan(p, first, last, size, func(hash epoch.LabelHash, r *Record) bool {
 		r.record.Stored.ExpectAllRecords()
 		return visit(hash, r)
@@ -85,7 +94,7 @@ func (s *Store) ScanLive(p epoch.Partition, from, to epoch.Rank, size kt.Size, v
 		_, err := s.partition(p, size)
 		return err
 	}
-	first, last := hashesOf(s.config.Bits, p, from, to)
+	first, last := HashesOf(s.config.Bits, p, from, to)
 	err := s.scan(p, first, last, size, func(_ epoch.LabelHash, found *Record) bool {
 		r := &found.record
 		if r.Tombstoned || chain.IsReserved(r.Label()) {

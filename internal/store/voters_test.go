@@ -73,7 +73,7 @@ func (v *voter) commit(b *testing.B) *epoch.Epoch {
 
 // labelsAt returns the hashes of a partition's labels in so many ranks, from one on.
 func (v *voter) labelsAt(b *testing.B, p epoch.Partition, from, ranks epoch.Rank) (hashes []epoch.LabelHash) {
-	first, last := hashesOf(benchBits, p, from, from+ranks)
+	first, last := HashesOf(benchBits, p, from, from+ranks)
 	must(b, v.scan(p, first, last, v.Cursor().Heads, func(hash epoch.LabelHash, _ *Record) bool {
 		hashes = append(hashes, hash)
 		return true

@@ -7,6 +7,7 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/serve/top"
 	"keyferry.example/keyferry/internal/serve/trail"
 	"keyferry.example/keyferry/kt"
 )
@@ -44,7 +45,7 @@ func (q *aheadQueue) take() (due []trail.Want) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.wants = slices.DeleteFunc(q.wants, func(w trail.Want) bool {
-		taken := len(due) < trailsPerRound && w.From.Size() <= q.size
+		taken := len(due) < trailsPerRound && w.Latest().Size() <= q.size
 		if taken {
 			due = append(due, w)
 		}
@@ -57,21 +58,25 @@ func (q *aheadQueue) take() (due []trail.Want) {
 // its ladder, so the trail of the write's first leaf says whether it is.
 func (c *Cell) Expect(e *epoch.Epoch) {
 	t := c.trails
-	if t == nil || t.Stats().Trails == 0 {
+	if t == nil || t.Stats().Trails == 0 && !t.fills() {
 		return
 	}
 	var wants []trail.Want
+	fills := t.fills()
 	for i := range e.Slices {
 		for j := range e.Slices[i].Writes {
 			w := &e.Slices[i].Writes[j]
-			if len(w.Leaves) == 0 || !t.InDemand(&w.Leaves[0].Key) {
+			if len(w.Leaves) == 0 || !t.InDemand(&w.Leaves[0].Key) && (!fills || !t.own.Has(&w.Hash)) {
 				continue
 			}
 			var room [64]kt.Version
 			ladder := kt.AppendLadder(room[:0], w.First+kt.Version(len(w.Leaves)-1))
 			for k := range w.Steps {
-				if slices.Contains(ladder, w.Steps[k].Version) {
-					wants = append(wants, trail.WantFrom(&w.Steps[k].Key, e.Position))
+				switch step := &w.Steps[k]; {
+				case step.Version == 0: // which searches read before it exists too
+					wants = append(wants, trail.Want{Start: top.Start(&step.Key), Added: e.Position})
+				case slices.Contains(ladder, step.Version):
+					wants = append(wants, trail.WantFrom(&step.Key, e.Position))
 				}
 			}
 		}
@@ -104,7 +109,7 @@ func (r *Reader) fetchWanted(wants []trail.Want) error {
 		return nil
 	}
 	err := r.fetch(r.cell.Place().Log.PartitionBits)
-	if r.putSearches(now, now.view.Depth(), false, r.cell.pause); err != nil {
+	if r.putSearches(now, now.view.Depth(), t.fills(), r.cell.pause); err != nil {
 		return err
 	}
 	t.fetchedAhead.Add(float64(len(r.searches)))

@@ -29,6 +29,9 @@ type trails struct {
 	work    trail.Workspace // for the task that follows the top
 	ahead   aheadQueue
 	warmth  warmth
+	own     OwnLabels           // nil unless FillTrails was called
+	filling atomic.Bool         // the first fill has not ended
+	rebuilt atomic.Bool         // since the last fill began, the top has passed entries with which no trail was patched
 	waiting [lanes]atomic.Int64 // proofs that are fetching trails
 
 	// These count proofs: those that the cache answered, those that fetched some trail, and those that had no top.
@@ -61,7 +64,7 @@ func (c *Cell) FetchTrails(ctx context.Context) error {
 	if c.trails == nil {
 		return nil
 	}
-	return host.All(ctx, c.env.Host, c.keepWarm, c.fetchAhead)
+	return host.All(ctx, c.env.Host, c.keepWarm, c.keepFilled, c.fetchAhead)
 }
 
 // followTrails implements Following.Stepped.
@@ -80,7 +83,9 @@ func (c *Cell) followTrails(step *top.Step) {
 	now := &followed{step.View, trail.Kept{Entries: step.Kept, Starts: t.countStarts(step)}}
 	epoch := trail.Epoch{Entry: step.View.Size().Last(), Depth: step.View.Depth(), Changes: step.Changes, Kept: &now.kept}
 	wants := t.Follow(&t.work, &epoch, c.pause)
-	t.latest.Store(now)
+	if t.latest.Store(now); !step.Continues {
+		t.rebuilt.Store(true)
+	}
 	t.ahead.add(wants, step.View.Size())
 }
 
@@ -248,6 +253,7 @@ const (
 	TrailEvents   = "keyferry_trails_total"
 	TrailsHeld    = "keyferry_trails_held"
 	TrailsWarming = "keyferry_trails_warming"
+	TrailsFilling = "keyferry_trails_filling"
 )
 
 func (t *trails) measure(registry prometheus.Registerer) {
@@ -275,4 +281,10 @@ func (t *trails) measure(registry prometheus.Registerer) {
 	gauge("keyferry_trails_bytes", "Memory that the cache of paths holds.", func() float64 { return float64(t.Stats().Bytes) })
 	gauge("keyferry_trails_budget_bytes", "Memory that the cache of paths may hold.", func() float64 { return float64(t.Stats().Budget) })
 	gauge(TrailsWarming, "Paths that the replica has yet to fetch into its cache after its start.", func() float64 { return float64(t.warmth.left.Load()) })
+	gauge(TrailsFilling, "1 from the start of a replica in a lookup cell until it has cached its own labels' paths, or as many as fit.", func() float64 {
+		if t.filling.Load() {
+			return 1
+		}
+		return 0
+	})
 }

@@ -7,8 +7,8 @@ import (
 	"keyferry.example/keyferry/internal/model/epoch"
 )
 
-// runs is into how many stretches of neighbouring labels a partition is cut. A stretch's records share pages on disk.
-const runs = 64
+// Runs is into how many stretches of neighbouring labels a partition is cut. A stretch's records share pages on disk.
+const Runs = 64
 
 // AppendPreferred appends a label's holders in the order in which to ask them. Every edge and replica that lists them as the
 // layout does prefers the same one, so the holders' caches have different labels. The labels of a holder that fails
@@ -18,7 +18,7 @@ func AppendPreferred(to, holders []string, bits epoch.Bits, hash *epoch.LabelHas
 	if n < 2 {
 		return append(to, holders...)
 	}
-	run := uint32(bits.OfLabel(*hash))*runs + uint32(bits.Rank(*hash)/(epoch.EndRank/runs))
+	run := uint32(bits.OfLabel(*hash))*Runs + uint32(bits.Rank(*hash)/(epoch.EndRank/Runs))
 	first, second := (run+shift)%n, binary.BigEndian.Uint32(hash[8:])%(n-1)
 	to = append(to, holders[first])
 	for i := range n - 1 {

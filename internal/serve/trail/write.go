@@ -123,6 +123,14 @@ type Want struct {
 // WantFrom names the trail of a key that no search reads before an entry.
 func WantFrom(key *kt.SearchKey, entry kt.Position) Want { return Want{top.Start(key), entry, never} }
 
+// Latest returns the last entry that a want names.
+func (w *Want) Latest() kt.Position {
+	if w.Added == never {
+		return w.From
+	}
+	return max(w.From, w.Added)
+}
+
 // Key returns a key that has the wanted trail.
 func (w *Want) Key() (key kt.SearchKey) {
 	binary.BigEndian.PutUint64(key[:], w.Start)
@@ -146,6 +154,15 @@ func (c *Cache) InDemand(key *kt.SearchKey) bool {
 	defer s.mu.Unlock()
 	i, found := c.find(s, top.Start(key))
 	return found && s.slots[i].flags&uses > 0
+}
+
+// IsCurrent reports whether a wanted trail is cached, and still gets the feed's patches.
+func (c *Cache) IsCurrent(w Want) bool {
+	s := c.shardOf(w.Start)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	i, found := c.find(s, w.Start)
+	return found && s.slots[i].flags&outdated == 0
 }
 
 // Hottest lists up to a number of the trails that have been read again since they were fetched, those that were read most first.

@@ -9,8 +9,10 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/serve/cell"
+	"keyferry.example/keyferry/internal/serve/route"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
@@ -271,4 +273,62 @@ func TestLateVotersDelayNoLookupCell(t *testing.T) {
 		t.Errorf("a top lacked a signed head for %v", lag)
 	}
 	load.stop()
+}
+
+// missesAtFirstHolders looks up each label once where an edge would, and returns how many of those proofs needed a keeper.
+func (c *cluster) missesAtFirstHolders(name string, labels []string) int {
+	count := func() int {
+		return c.count(name, cell.TrailProofs, "fetched") + c.count(name, cell.TrailProofs, "gathered")
+	}
+	log, secret, before := c.Layout.Log(name), c.secrets[name], count()
+	for _, label := range labels {
+		hash := new(epoch.PlacementKey(secret[:])).Hash([]byte(label))
+		holders := layout.Names(log.EntranceHolders()[log.PartitionBits.OfLabel(hash)])
+		c.must(second(c.RoundTrip(ctx, route.AppendPreferred(nil, holders, log.PartitionBits, &hash, 0)[0], new(plainSearch(label)))))
+	}
+	return count() - before
+}
+
+func TestALabelsFirstLookupInALookupCellNeedsNoKeeper(t *testing.T) {
+	compared := compareTrails(t)
+	c := startLookupCells(t, 2)
+	labels := c.accounts(400)
+	for _, label := range labels[:20] {
+		c.must(second(c.save(c.newPhone(), label)))
+	}
+	c.Sleep(5 * time.Second)
+	written := c.missesAtFirstHolders("old", labels[10:200])
+
+	servers := layout.Names(c.Layout.Log("old").Entrances())
+	for _, name := range servers {
+		c.Machine(name).Kill()
+	}
+	for _, name := range servers {
+		c.Machine(name).Restart()
+	}
+	c.awaitServing()
+	c.eventually(time.Minute, "the caches are filled", func() bool { return c.count("old", cell.TrailsFilling, "") == 0 })
+	restarted := c.missesAtFirstHolders("old", slices.Concat(labels[:10], labels[200:]))
+
+	c.migrate("old", operator.Pace{})
+	c.Sleep(5 * time.Second)
+	left, moved := c.missesAtFirstHolders("old", labels), c.missesAtFirstHolders("new", labels)
+	t.Logf("misses: %d after the writes, %d after a restart, and after the move %d in the old log and %d in the new", written, restarted, left, moved)
+	if max(written, restarted, left, moved) > 10 || *compared < 1000 {
+		t.Errorf("that is too many, or %d paths are too few to compare", *compared)
+	}
+}
+
+func TestAFillStopsOnceTheCacheIsFull(t *testing.T) {
+	c := newCluster(t, sim.New(t, 1), shape{logs: 1, sequencers: 1, cells: []int{1}, lookupCells: []int{2}, bits: 2})
+	c.replicaBudget, c.metered = 64<<10, true
+	c.awaitServing()
+	c.accounts(600)
+	c.Sleep(5 * time.Second)
+	before := c.count("old", cell.TrailEvents, "fetched_ahead")
+	c.accounts(1200) // the first half are there already
+	c.Sleep(5 * time.Second)
+	if evicted, fetched := c.count("old", cell.TrailEvents, "evicted"), c.count("old", cell.TrailEvents, "fetched_ahead")-before; evicted == 0 || fetched > 300 {
+		t.Errorf("%d trails were evicted, and then %d more fetched unasked", evicted, fetched)
+	}
 }
