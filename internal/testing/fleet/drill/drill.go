@@ -113,11 +113,31 @@ func (d *Drill) run(ctx, interrupt context.Context, outlast func() bool, scenari
 	if err != nil {
 		return err
 	}
+	if err := d.awaitTrails(ctx); err != nil {
+		return err
+	}
 	if err := d.Begin(ctx); err != nil {
 		return err
 	}
 	outlast()
 	return d.playAndCheck(ctx, interrupt, scenario)
+}
+
+// awaitTrails waits, for StallLimit at most, until this shard's part of the lookup cells have filled their caches.
+func (d *Drill) awaitTrails(ctx context.Context) error {
+	began := time.Now()
+	for waited := false; ; waited = true {
+		filling := d.Site.Filling(ctx)
+		if len(filling) == 0 || time.Since(began) > d.StallLimit {
+			if waited {
+				d.Say("waited %.0f s for caches of trails, and %d are still filling %v", time.Since(began).Seconds(), len(filling), filling)
+			}
+			return nil
+		}
+		if err := host.Sleep(ctx, host.OS{}, 2*time.Second); err != nil {
+			return err
+		}
+	}
 }
 
 // playAndCheck checks the labels however the scenario has ended, since a run that went wrong is the likeliest to have lost one.

@@ -2,8 +2,6 @@ package overload
 
 import (
 	"context"
-	"io"
-	"net/http"
 	"os"
 	"regexp"
 	"strconv"
@@ -14,6 +12,7 @@ import (
 
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/testing/fleet/measure"
+	"keyferry.example/keyferry/internal/testing/fleet/site"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
@@ -46,7 +45,7 @@ func (n *nodes) evidence(ctx context.Context) evidence {
 			log, _ := os.ReadFile(n.site.LogFile(node.Name))
 			e[i] = testimony{node: node, pid: n.site.PID(node.Name), warnings: warnings(log)}
 			if node.Public != "" {
-				e[i].refusals = refusals(fetchMetrics(ctx, node))
+				e[i].refusals = refusals(site.Metrics(ctx, node))
 			}
 			if node.Role == layout.Sequencer {
 				if state, err := protocol.SequencerStatus.Call(ctx, n.site.Net(), node.Name, &rpc.None{}, askLimit); err == nil {
@@ -70,20 +69,6 @@ func diskWait() time.Duration {
 		return 0
 	}
 	return time.Duration(pressure.Some.Total) * time.Microsecond
-}
-
-func fetchMetrics(ctx context.Context, node *layout.Node) []byte {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+node.Metrics+"/metrics", http.NoBody)
-	if err != nil {
-		return nil
-	}
-	response, err := (&http.Transport{DisableKeepAlives: true, DisableCompression: true}).RoundTrip(request)
-	if err != nil {
-		return nil
-	}
-	defer response.Body.Close()
-	text, _ := io.ReadAll(response.Body)
-	return text
 }
 
 // refusals returns the counters of refusals, evictions, repeated calls and reads passed on to voters. It is nil if there are no metrics.
