@@ -82,6 +82,9 @@ func (a *app) drillCommand(scenario *drill.Scenario, short string, d defaults) *
 	// --aim, --probe, --scatter and --audited make a drill meet rarer paths than the usual load does.
 	// They are off because a real load is not like that. Turn them on to check correctness. See journal/independent-check.md.
 	f.BoolVar(&f.Mix.Aim, "aim", false, "aim the updates at the labels that are being moved")
+	// Checking a sync keeps one core from its lookups for a tenth of a second, which no phone does to another. This is off because
+	// those shards' accounts are then never looked up. Turn it on for generators of one core. See journal/a-run-on-a-thousand-machines.md.
+	f.IntVar(&f.Mix.SyncShards, "sync-shards", 0, "have the last `N` shards make all the syncs, and no lookups")
 	f.Float64Var(&f.CheckShare, "check-share", 1, "the share of unwritten labels that is checked after a move, or after the log has grown")
 	f.DurationVar(&f.setting.WarmUp, "warm", 2*time.Second, "how long the load climbs from nothing before time zero (20s with --spec)")
 	f.StringVar(&f.spec, "spec", "", "drive the cluster that this `file` spreads over machines; it sets the accounts and the scale")
@@ -118,6 +121,9 @@ func (f *drillFlags) complete() error {
 	}
 	if f.setting.Shard.Count > 1 && f.setting.Dir == "" {
 		return errors.New("shards need the --dir of a running cluster")
+	}
+	if f.Mix.SyncShards < 0 || f.Mix.SyncShards >= max(f.setting.Shard.Count, 1) {
+		return errors.New("--sync-shards must leave a shard for the lookups")
 	}
 	if !(0 <= f.CheckShare && f.CheckShare <= 1) {
 		return errors.New("--check-share is from 0 to 1")

@@ -62,6 +62,20 @@ func New(c Config) *Load {
 
 func (l *Load) share(rate float64) float64 { return rate / float64(l.Count) }
 
+// shareOf returns the shard's part of the rate of one kind of operation.
+func (l *Load) shareOf(kind measure.Kind, rate float64) float64 {
+	syncs := l.Index >= l.Count-l.SyncShards
+	switch {
+	case l.SyncShards == 0 || kind != measure.Lookup && kind != measure.Sync:
+		return l.share(rate)
+	case syncs && kind == measure.Sync:
+		return rate / float64(l.SyncShards)
+	case !syncs && kind == measure.Lookup:
+		return rate / float64(l.Count-l.SyncShards)
+	}
+	return 0
+}
+
 // lookupBacklog is how long lookups may take on average before any goes unsent. A phone gives up sooner.
 const lookupBacklog = 3 * time.Second
 
@@ -105,7 +119,7 @@ func (l *Load) random(s stream) *rand.Rand {
 func (l *Load) streams(ctx context.Context) []stream {
 	of := func(kind measure.Kind, rate float64, inFlight int, draw func(context.Context, *rand.Rand) job) stream {
 		return stream{
-			id: uint64(kind), kind: kind, rate: l.share(rate), inFlight: inFlight, skip: l.paused.Load,
+			id: uint64(kind), kind: kind, rate: l.shareOf(kind, rate), inFlight: inFlight, skip: l.paused.Load,
 			draw: func(r *rand.Rand) job { return l.unfinished.track(draw(ctx, r)) },
 			drop: func(scheduled time.Time) {
 				l.Observer.Drop(kind, scheduled)

@@ -18,6 +18,8 @@ type Mix struct {
 	Skew float64
 	// Aim sends the updates to the labels that the move is passing, or will pass first.
 	Aim bool
+	// SyncShards, unless it is zero, is how many of the last shards make all the syncs, and no lookups.
+	SyncShards int
 }
 
 // Usual returns the traffic of a directory at a fraction of full size.
