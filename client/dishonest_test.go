@@ -45,6 +45,11 @@ func TestAValueThatComesAfterTheSealOfAnUnreadRecoveredLogIsNoCopy(t *testing.T)
 	playSeed(t, 76002073, false)
 }
 
+// In this seed Monitor follows a recovery while the network holds a lookup's report of its head.
+func TestMonitorFollowsARecoveryThoughALookupsReportIsHeldUp(t *testing.T) {
+	playSeed(t, 100018893, false)
+}
+
 func playSeed(t *testing.T, seed uint64, honest bool) {
 	run(t, func(t *testing.T, start *directory) {
 		for _, trace := range drawTraces(seed, honest) {

@@ -138,11 +138,23 @@ func (n *Network) locate(log *Log) []string {
 	return slices.DeleteFunc(slices.Clone(urls), func(url string) bool { return slices.Contains(listed.Withdrawn, url) })
 }
 
-// Once asks one replica, and neither hedges nor retries.
+// Once asks one replica, and neither hedges nor retries. It returns as soon as ctx ends, even if the transport does not.
 func (n *Network) Once(ctx context.Context, log *Log, order Order, request *api.Request) (*api.Reply, error) {
 	url := n.pick(log, Lookup, n.replicas(log, nil, order), nil)
 	if url == "" {
 		return nil, errNoAnswer
 	}
-	return n.options.Transport.RoundTrip(ctx, url, request)
+	var (
+		reply *api.Reply
+		err   error
+	)
+	done := make(chan struct{})
+	n.options.Runtime.Go(func() {
+		defer close(done)
+		reply, err = n.options.Transport.RoundTrip(ctx, url, request)
+	})
+	if ended := clock.Pause(ctx, n.options.Runtime, done, clock.Forever); ended != nil {
+		return nil, ended
+	}
+	return reply, err
 }
