@@ -53,3 +53,30 @@ func TestASecondRecoveryFlagsAnOwnersRepairOnlyIfThatWasReplaced(t *testing.T) {
 		})
 	}
 }
+
+// The phone sends a value again with no outcome, and a lookup shows it those bytes. A recovery's copy has them too, but
+// is another write. The phone keeps nothing that says whether that was its own earlier one, so it warns of both alike.
+func TestAnUnreadCopyOfAnotherWriteIsWarnedOfWhoeverMadeIt(t *testing.T) {
+	for name, own := range map[string]bool{"the phone's earlier write": true, "another device's write": false} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p := d.phone(withRecoveryKey)
+				p.update("alice", "first")
+				kept := d.fork()
+				p.update("alice", "second")
+				if p.lose("first", own); !own {
+					d.set("alice", "first")
+					kept = d.fork()
+					d.set("bob", "lost")
+				}
+				p.expect("alice", "first", 0)
+				p.recoverTo(kept)
+				if conflict, ok := errors.AsType[*client.ConflictError](p.try("first")); !ok || !conflict.MaybeSaved || conflict.Winner.Reverted {
+					t.Fatalf("got %+v, want a conflict with no flag", conflict)
+				}
+				p.recoverTo(p.d)
+				p.cautioned(client.CaveatRecovered, client.CaveatLost, client.CaveatUnread, client.CaveatRecovered, "")
+			})
+		})
+	}
+}
