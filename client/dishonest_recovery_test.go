@@ -40,10 +40,11 @@ type traceRecoveries struct {
 	putBack    []putBackValue
 }
 
-// putBackValue is one that a recovery has written over a later value, with no loss to explain that.
+// putBackValue is one that a recovery has written over a later version, with no flag to explain that.
 type putBackValue struct {
-	opening kt.Opening // which only its copies share
-	before  []*testLog // the logs that came before that recovery
+	opening kt.Opening  // which only its copies share
+	before  []*testLog  // the logs that came before that recovery
+	only    *tracePhone // the one phone that may take it for another's, or nil for all
 }
 
 func firstOpening(l *testLog) kt.Opening {
@@ -83,8 +84,10 @@ func (w *traceWorld) recover(m traceMove) string {
 		if first.copy(tracedLabel, home, home.latest(tracedLabel)); variant == staleRecovery {
 			value := valueAt(kept)
 			if kept = copyDirectory(w.branches[0]); value != valueAt(kept) {
-				w.putBack = append(w.putBack, putBackValue{firstOpening(first), slices.Concat(w.ended, kept.logs)})
+				w.putBack = append(w.putBack, putBackValue{firstOpening(first), slices.Concat(w.ended, kept.logs), nil})
 			}
+		} else if w.backup != nil {
+			w.noteLostRewrites(first, valueAt(kept))
 		}
 	}
 	w.ended = append(w.ended, kept.logs...)
@@ -99,6 +102,16 @@ func (w *traceWorld) recover(m traceMove) string {
 	first.record(chain.TopicRecovery, first, encoded)
 	w.startEra(fresh, traceRecovery{variant, first.Config.Hash(), w.now})
 	return "the directory is recovered" + [...]string{"", " with the backup's value", ", and a thief keeps the old logs running", ", and records another notice than it posts"}[variant]
+}
+
+// noteLostRewrites is shown the log that a recovery has filled from the backup, and the value that it copied. A phone
+// whose unanswered write of those same bytes is lost finds another write in its place, and cannot tell whose that is.
+func (w *traceWorld) noteLostRewrites(first *testLog, copied string) {
+	for _, p := range w.phones {
+		if _, unanswered := p.untold[copied]; unanswered && slices.Contains(w.current[w.backedUpAt.current+1:], copied) {
+			w.putBack = append(w.putBack, putBackValue{firstOpening(first), slices.Concat(w.ended, w.backup.logs), p})
+		}
+	}
 }
 
 func (w *traceWorld) startEra(fresh *directory, r traceRecovery) {

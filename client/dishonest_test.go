@@ -50,6 +50,13 @@ func TestMonitorFollowsARecoveryThoughALookupsReportIsHeldUp(t *testing.T) {
 	playSeed(t, 100018893, false)
 }
 
+// In these seeds a recovery loses an unanswered write, and copies an earlier one with the same bytes. A second recovery follows.
+func TestAnUnreadCopyInPlaceOfALostRewriteIsNoFalseAlarm(t *testing.T) {
+	for _, seed := range []uint64{100049459, 100088126} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { playSeed(t, seed, true) })
+	}
+}
+
 func playSeed(t *testing.T, seed uint64, honest bool) {
 	run(t, func(t *testing.T, start *directory) {
 		for _, trace := range drawTraces(seed, honest) {

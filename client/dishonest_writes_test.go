@@ -358,7 +358,7 @@ func (w *traceWorld) isAnothers(p *tracePhone, change client.Change) bool {
 		value, _ := chain.ParseValue(l.Value(change.Label, change.Version))
 		authors := w.authors[string(value.Bytes)]
 		for _, back := range w.putBack { // which the operator wrote, and not the phone that first had that value
-			if change.Version == 0 && back.opening == firstOpening(l) && !isFrom(back.before, client.Answer{Head: client.Head{Log: change.Log}}) {
+			if (back.only == nil || back.only == p) && change.Version == 0 && back.opening == firstOpening(l) && !isFrom(back.before, client.Answer{Head: client.Head{Log: change.Log}}) {
 				return true
 			}
 		}
