@@ -17,13 +17,14 @@ type conversation struct {
 	clerk      Clerk
 	ctx        context.Context
 
-	inline   atomic.Pointer[inlineStep] // the latest
-	watched  atomic.Bool                // it is on the watchdog's list
-	inFlight atomic.Int64
-	nextBy   atomic.Int64                   // the time since firstHeartbeat by which another packet should come, if they have been frequent
-	refusal  atomic.Pointer[encodedRefusal] // the last
-	answered atomic.Bool                    // since the last heartbeat
-	quiet    time.Duration                  // the heartbeats since the caller was last heard
+	inline    atomic.Pointer[inlineStep] // the latest
+	watched   atomic.Bool                // it is on the watchdog's list
+	inFlight  atomic.Int64
+	owedSince atomic.Int64                   // the time since firstHeartbeat at which a call last came with none in flight
+	nextBy    atomic.Int64                   // the time since firstHeartbeat by which another packet should come, if they have been frequent
+	refusal   atomic.Pointer[encodedRefusal] // the last
+	answered  atomic.Bool                    // since the last heartbeat
+	quiet     time.Duration                  // the heartbeats since the caller was last heard
 }
 
 // packet counts the quick calls that arrived together and are not yet answered, and one more while it is being
@@ -59,11 +60,18 @@ var (
 	errIdle     = errors.New("the caller is idle")
 )
 
+// promptAnswer is how long a call on a quiet connection may take with no heartbeat. One would double its packets.
+const promptAnswer = heartbeat / 2
+
 // reassure tells a client that awaits an answer, or is sending a long request, that all is well.
 // It reports whether it has more to do: a stranger's connection is watched until it is closed as idle.
 func (c *conversation) reassure() (again bool) {
 	heard := c.heard.Swap(false)
-	if answered := c.answered.Swap(false); !answered && (heard || c.inFlight.Load() > 0) {
+	due := heard
+	if c.inFlight.Load() > 0 {
+		due = time.Since(firstHeartbeat)-time.Duration(c.owedSince.Load()) >= promptAnswer
+	}
+	if answered := c.answered.Swap(false); !answered && due {
 		c.send(frame{kind: kindHeartbeat}, 0)
 	}
 	c.quiet += heartbeat

@@ -85,7 +85,11 @@ func (r *reader) room() int64 {
 
 func (r *reader) dispatch(f frame) error {
 	r.dispatcher.inFlight.Add(1)
-	work, err := r.admit(f, r.inFlight.Add(1))
+	inFlight := r.inFlight.Add(1)
+	if inFlight == 1 {
+		r.owedSince.Store(int64(time.Since(firstHeartbeat)))
+	}
+	work, err := r.admit(f, inFlight)
 	r.pulse.stir() // the read's own tick may have come before the count
 	call := Call{on: r.conversation, number: f.call}
 	if _, refusal := errors.AsType[*api.Error](err); refusal {

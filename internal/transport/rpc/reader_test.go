@@ -210,3 +210,32 @@ func TestEveryCallIsAnsweredOnceHoweverTheReaderIsHandedOver(t *testing.T) {
 		c.expect(requests...)
 	}
 }
+
+func TestOnlyACallThatHasTakenAWhileDrawsAHeartbeat(t *testing.T) {
+	for age, want := range map[time.Duration]frame{-time.Hour: {kind: kindAnswer}, promptAnswer: {kind: kindHeartbeat}} {
+		var on *conversation
+		began := time.Since(firstHeartbeat)
+		work := tickedWork{echoWork{"call", func(context.Context, string) {
+			if on.owedSince.Load() < int64(began) {
+				t.Error("the call's arrival was not noted")
+			}
+			on.owedSince.Add(-int64(age))
+			on.reassure()
+		}}, &on}
+		c := newRig(t).converse(new(Dispatcher), func([]byte) (Work, error) { return work, nil })
+		if c.ask("call"); c.answer().kind != want.kind {
+			t.Errorf("a call of age %v was not first sent a frame of kind %v", age, want.kind)
+		}
+	}
+}
+
+// tickedWork shows its step the conversation.
+type tickedWork struct {
+	echoWork
+	on **conversation
+}
+
+func (w tickedWork) Do(ctx context.Context, call Call) {
+	*w.on = call.on
+	w.echoWork.Do(ctx, call)
+}
