@@ -134,9 +134,10 @@ func (c *call) include(q *query.Query) {
 func (c *call) forward(ctx context.Context) (*api.Reply, error) {
 	c.class = classify(c.traits)
 	hedge := c.isHedged()
+	least, cost := c.hedgeTerms()
 	for {
 		err := c.peers().Scatter(ctx, rpc.Job{
-			Patience: patiences[c.class], Split: c.choose, Call: c.send, Hedge: hedge, LeastHedge: c.leastHedge(), HedgeAbroad: hedge && c.Region != "",
+			Patience: patiences[c.class], Split: c.choose, Call: c.send, Hedge: hedge, LeastHedge: least, HedgeCost: cost, HedgeAbroad: hedge && c.Region != "",
 		})
 		c.outcome.CompareAndSwap(nil, c.partial)
 		first := c.outcome.Load()
@@ -162,14 +163,20 @@ func (r *Relay) result(ctx context.Context, first *outcome, err error) (*api.Rep
 
 func (c *call) isHedged() bool { return c.class == lookupClass || c.class == aheadClass }
 
-// missWait outlasts a lookup that fetches its trails. Another holder would only have to fetch them too.
-const missWait = 40 * time.Millisecond
+const (
+	// missWait outlasts a lookup that fetches its trails. Another holder would only have to fetch them too.
+	missWait = 40 * time.Millisecond
+	// missCost is as how many lookups such a hedge counts. It takes a call for each trail, so hedging a tenth of the lookups
+	// of servers that are all busy could double their load.
+	missCost = 4
+)
 
-func (c *call) leastHedge() time.Duration {
+// hedgeTerms returns the rpc.Job's LeastHedge and HedgeCost.
+func (c *call) hedgeTerms() (least time.Duration, cost int) {
 	if c.table.Load().trails && !c.popular {
-		return max(c.LeastHedge, missWait)
+		return max(c.LeastHedge, missWait), missCost
 	}
-	return c.LeastHedge
+	return c.LeastHedge, 1
 }
 
 func (c *call) peers() *rpc.Peers {

@@ -146,3 +146,22 @@ func TestNoServerOfManyGetsMuchMoreThanItsShareOfTheLookups(t *testing.T) {
 		t.Fail()
 	}
 }
+
+func TestHedgesThatWouldMissTheirTrailsHaveASmallBudget(t *testing.T) {
+	const lookups = 30_000
+	w := startCells(t)
+	random := rand.New(rand.NewPCG(1, 2))
+	w.refuse = func(_ string, q *api.Request) error {
+		if q.Op != api.OpSearch {
+			return nil
+		}
+		if random.IntN(8) == 0 { // as on machines that are all nearly full
+			w.Sleep(time.Duration(random.IntN(800)) * time.Millisecond)
+		}
+		return nil
+	}
+	w.load(lookups)
+	if hedges := len(w.calls) - lookups; hedges == 0 || hedges > lookups/18 {
+		t.Errorf("%d of %d lookups were hedged", hedges, lookups)
+	}
+}

@@ -68,12 +68,12 @@ func (w *window) leave() {
 	w.places.Release()
 }
 
-// spend reports whether the class can afford a hedge or a retry. Its reserve covers the calls that one dying peer strands.
-func (c *Class) spend(now time.Duration) bool {
+// spend reports whether the class can afford a hedge or a retry that counts as so many calls. Its reserve covers the calls that one dying peer strands.
+func (c *Class) spend(now time.Duration, calls int) bool {
 	if c == nil {
 		return true
 	}
-	afforded := c.extras.SpendOf(now, c.Calls+c.Queue)
+	afforded := c.extras.SpendOf(now, calls, c.Calls+c.Queue)
 	if afforded {
 		c.Extra.Add(1)
 	}

@@ -46,6 +46,8 @@ type Job struct {
 	Hedge bool
 	// LeastHedge is the least wait before that, for a call that takes longer than a lookup between servers.
 	LeastHedge time.Duration
+	// HedgeCost is as how many calls a hedge counts in the class's budget, if the second node must do more work than the first.
+	HedgeCost int
 	// HedgeAbroad hedges a hedge in turn while that is in the caller's own region, whose nodes may have fallen silent together.
 	// It needs Peers.Distant.
 	HedgeAbroad bool
@@ -121,7 +123,7 @@ func (s *scatter) finish(ctx context.Context, a *attempt, patience Patience, tri
 	if next == retry {
 		patience = patience[1:]
 	}
-	if next == stop || ctx.Err() != nil || len(patience) == 0 || next == retry && !a.Class.spend(now) {
+	if next == stop || ctx.Err() != nil || len(patience) == 0 || next == retry && !a.Class.spend(now, 1) {
 		if s.Fail != nil {
 			s.Fail(a.Pieces, a.err)
 		}
@@ -261,7 +263,7 @@ func (s *scatter) hedgeFor(first *attempt, pieces []int, tried []string) (_ Shar
 	shares := s.Split(pieces, tried)
 	next := shares[0]
 	return next, len(shares) == 1 && !slices.Contains(tried, next.Node) && s.hasRoom(next.Class, next.Node) &&
-		(next.Class == first.Class || first.Class.window(s.Host, first.Node).silent.Load()) && first.Class.spend(s.Host.Monotonic())
+		(next.Class == first.Class || first.Class.window(s.Host, first.Node).silent.Load()) && first.Class.spend(s.Host.Monotonic(), max(s.HedgeCost, 1))
 }
 
 var errNoNode = api.Errorf(api.Unavailable, "the layout has no node to ask")
