@@ -3,6 +3,7 @@ package cell
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"keyferry.example/keyferry/api"
@@ -79,13 +80,17 @@ const (
 type batcher struct {
 	*host.Rounds[blobs, []blobs]
 	intake intake
+	ended  atomic.Int64 // the uptime at which its last call did
 }
 
 func (c *Cell) batcher(to route) *batcher {
 	s, ok := c.batchers.Load(to)
 	if !ok {
 		fresh := &batcher{intake: intake{patience: patience[to.lane][1]}}
-		fresh.Rounds = host.NewRounds(c.env.Host, func(lists []blobs) ([]blobs, error) { return c.carry(to, lists) })
+		fresh.Rounds = host.NewRounds(c.env.Host, func(lists []blobs) ([]blobs, error) {
+			defer func() { fresh.ended.Store(int64(c.env.Host.Uptime())) }()
+			return c.carry(to, lists)
+		})
 		fresh.Rest = func(took time.Duration) time.Duration { return c.rest(to.lane, took) }
 		s, _ = c.batchers.LoadOrStore(to, fresh)
 	}

@@ -76,11 +76,16 @@ func (r *Reader) intake(peer string) *intake {
 	return &r.cell.batcher(route{peer: peer, lane: r.lane}).intake
 }
 
+// probeGap is the least time between a slow peer's last call and its next probe. In a wide cell a batcher is
+// nearly always idle, so the peer would otherwise get all the calls that it had lost, and win them back with any quick answer.
+const probeGap = time.Second
+
 // probe asks a peer that has failed or is slow, one call at a time, and waits for no answer.
 // So no lookup has to find out whether the peer is back.
 func (r *Reader) probe(peer *layout.Node, bits epoch.Bits) {
 	i := slices.IndexFunc(r.remote, func(i int) bool { return peer.Partitions.Contains(bits.OfKey(&r.searches[i].key)) })
-	if i >= 0 && r.cell.batcher(route{peer: peer.Name, lane: r.lane}).Idle() {
+	calls := r.cell.batcher(route{peer: peer.Name, lane: r.lane})
+	if i >= 0 && calls.Idle() && r.cell.env.Host.Uptime()-time.Duration(calls.ended.Load()) >= probeGap {
 		r.send(peer.Name, r.remote[i:i+1])
 	}
 }

@@ -39,6 +39,20 @@ func (p *Place) HolderNames(partition epoch.Partition) []string {
 	return layout.Names(p.Holders(partition))
 }
 
+// inOwnOrder takes cells in the order of Cells. Each replica of a lookup cell turns the others of its kind and region by its own
+// number. So the calls that a slow or dead keeper loses are divided among all its counterparts, which also take its lookups.
+func (p *Place) inOwnOrder(cells []*layout.Cell) []*layout.Cell {
+	if !p.Own().Lookups {
+		return cells
+	}
+	alike := min(p.Stripe().Count, len(cells))
+	if alike < 3 {
+		return cells
+	}
+	first := 1 + max(slices.Index(p.Own().Replicas, p.Self), 0)%(alike-1)
+	return slices.Concat(cells[:1], cells[first:alike], cells[1:first], cells[alike:])
+}
+
 // Votes reports whether the replica's cell pulls from the sequencers and reports to them.
 func (p *Place) Votes() bool { return p.Self.Role == layout.Replica && p.Own().Upstream == "" }
 

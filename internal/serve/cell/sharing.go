@@ -55,7 +55,7 @@ func (c *Cell) share(s *Scatter, pieces []int, tried []string, avoid func(*layou
 		return s.shareStripes(c.servingCells(), c.Place().Log.PartitionBits, pieces, tried, avoid)
 	}
 	if c.sharing == nil {
-		return s.share(c.servingCells(), pieces, tried, avoid)
+		return s.share(c.Place().inOwnOrder(c.servingCells()), pieces, tried, avoid)
 	}
 	for _, piece := range pieces {
 		chosen := rpc.Share{Node: c.env.Self.Name, Class: s.class}

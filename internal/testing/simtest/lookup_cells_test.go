@@ -332,3 +332,36 @@ func TestAFillStopsOnceTheCacheIsFull(t *testing.T) {
 		t.Errorf("%d trails were evicted, and then %d more fetched unasked", evicted, fetched)
 	}
 }
+
+// One keeper's machine withholds its processor for a third of its calls, while its peers are asked for labels that are in no cache.
+func TestAStarvedKeepersCallsAreDividedAmongItsCounterparts(t *testing.T) {
+	const starved, lookups = "old-b-1", 1500
+	c := newCluster(t, sim.New(t, 1), shape{logs: 1, sequencers: 1, cells: []int{1}, lookupCells: []int{4, 4, 4, 4}, bits: 2})
+	c.replicaBudget = 1 << 20
+	c.awaitServing()
+	c.accounts(400)
+	c.Sleep(5 * time.Second)
+	calls, delayed := map[string]int{}, 0
+	c.Net.Delay = func(m sim.Message) time.Duration {
+		if m.Method != "paths" || m.Answer {
+			return 0
+		}
+		if calls[m.To.Name]++; m.To.Name == starved && c.Chance(1.0/3) {
+			return 150 * time.Millisecond
+		}
+		return 0
+	}
+	for i := range lookups {
+		label := fmt.Sprint("nobody-", i)
+		holder := c.Layout.Log("old").CellOf(starved).Holder(c.Layout.Log("old").PartitionBits.OfLabel(c.placementHash(label))).Name
+		began := c.Elapsed()
+		c.must(second(c.RoundTrip(ctx, holder, new(searchLatest(label)))))
+		if c.Elapsed()-began > 70*time.Millisecond {
+			delayed++
+		}
+	}
+	t.Logf("%d of %d lookups waited for it; calls: %v", delayed, lookups, calls)
+	if least := min(calls["old-c-1"], calls["old-d-1"], calls["old-e-1"]); least == 0 || calls[starved] > calls["old-b-2"]*2/3 {
+		t.Error("it kept most of its calls, or some counterpart took none")
+	}
+}
