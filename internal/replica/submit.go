@@ -27,11 +27,11 @@ const (
 	submitsPerEpoch = 12
 	// leaderGap is the least mean time between all replicas' calls. Hundreds of replicas share no calls otherwise,
 	// and a call costs the leader far more than a write does.
-	leaderGap = 1250 * time.Microsecond
+	leaderGap = 2 * time.Millisecond
 )
 
 // submitGap returns the least time between the calls of a replica in some cell. Updates come to the lookup cells, or else
-// to the others. The gap is never over half an epoch, so it costs an update one at most.
+// to the others. The gap is never over an epoch, so it costs an update one at most.
 func submitGap(log *layout.Log, own *layout.Cell) time.Duration {
 	takers := 0
 	for _, c := range log.Cells {
@@ -39,7 +39,7 @@ func submitGap(log *layout.Log, own *layout.Cell) time.Duration {
 			takers += len(c.Replicas)
 		}
 	}
-	return min(max(leaderGap*time.Duration(takers), log.Period/submitsPerEpoch), log.Period/2)
+	return min(max(leaderGap*time.Duration(takers), log.Period/submitsPerEpoch), log.Period)
 }
 
 // submit sends the writes that are due, and returns the size at which to look again.

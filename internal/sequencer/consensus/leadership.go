@@ -23,7 +23,8 @@ func (n *Node[Result]) followLeadership() {
 	if leads && n.reign == nil {
 		r := &Reign[Result]{node: n, term: status.GetTerm(), waiters: map[uint64]*waiter[Result]{}, cancel: func() {}}
 		r.reads = host.NewRounds(n.env.Host, r.readIndex)
-		r.reads.Rest = func(time.Duration) time.Duration { return readRest }
+		rest := readRest(n.env.Log())
+		r.reads.Rest = func(time.Duration) time.Duration { return rest }
 		n.reign, n.silence, n.abstaining = r, silence{}, 0
 	}
 }

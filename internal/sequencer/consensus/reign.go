@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
 )
 
 // Reign is one term in which this node leads.
@@ -65,8 +66,16 @@ func (r *Reign[Result]) Barrier(ctx context.Context) error {
 // and a call that has just missed one does not wait for two round trips.
 const readGap = 10 * time.Millisecond
 
-// readRest is the least time between reads. Each costs four calls, so on a quick network a busy log's reads would otherwise fill a core.
-const readRest = time.Millisecond
+// readRest returns the least time between reads. Each costs four calls, so on a quick network a busy log's reads would otherwise fill a core.
+// The leases of hundreds of servers keep reads going all the time, and those servers' own calls need that core.
+func readRest(log *layout.Log) time.Duration {
+	const least, most, fewServers, perServer = time.Millisecond, 20 * time.Millisecond, 100, 50 * time.Microsecond
+	servers := len(log.Lookups)
+	for _, c := range log.Cells {
+		servers += len(c.Replicas)
+	}
+	return min(least+perServer*time.Duration(max(servers-fewServers, 0)), most)
+}
 
 // readIndex starts a read, and returns when the next may start.
 func (r *Reign[Result]) readIndex([]struct{}) (*waiter[Result], error) {
