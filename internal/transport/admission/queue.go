@@ -162,14 +162,21 @@ func (q *queue) take(now, patience time.Duration) *waiter {
 }
 
 // charge counts some seconds of the whole server against a leaf and all that are above it.
+//
+// A class's tokens are congested together, so their parent's total then slows for all of them. Classes are not: the root's
+// total is all the server's work, and a congested class discounts it. Otherwise a calm class would inherit the others' usual parts.
 func (q *queue) charge(seconds float64, congested bool) {
-	faded, learnt := seconds, seconds/usualMemory
+	pace, learnt := 1.0, seconds/usualMemory
 	if congested {
-		faded, learnt = seconds/congestedFade, 0
+		pace, learnt = 1.0/congestedFade, 0
 	}
 	for q.used += seconds; q.parent != nil; q = q.parent {
-		q.parent.total += faded
-		q.usual, q.seen = q.usual*math.Exp((q.seen-q.parent.total)/usualMemory)+learnt, q.parent.total
+		counted, felt := pace, 1.0
+		if isClass := q.parent.parent == nil; isClass {
+			counted, felt = 1, pace
+		}
+		q.parent.total += counted * seconds
+		q.usual, q.seen = q.usual*math.Exp(felt*(q.seen-q.parent.total)/usualMemory)+learnt, q.parent.total
 		q.spent = max(q.spent, q.parent.clock) + seconds/q.weight()
 	}
 }
