@@ -36,13 +36,8 @@ A retired log's archive must also verify at the URL where phones read it.`,
 			if o.Context, o.NodesDown, o.NeedWitnesses = cmd.Context(), a.nodesDown, !trial; dry {
 				return a.previewInit(spec, o)
 			}
-			advice := `Copy each folder under %[1]s/nodes to its machine, and run "keyferry node --dir FOLDER" there.
-Phones need %[1]s/public.json. Keep %[1]s/secrets offline until the next change.`
 			existed := deploy.Exists(a.dir)
-			if existed {
-				advice = "Copy the whole of each new node's folder under %[1]s/nodes to its machine.\n" + copyAdvice
-			}
-			return a.redeploy(advice, func() error {
+			return a.redeploy(func() error {
 				seeds := edgeSeeds(a.dir)
 				if err := deploy.Init(a.dir, spec, o); err != nil || !existed {
 					return err
@@ -107,12 +102,16 @@ func (a *app) previewInit(spec *deploy.Spec, o deploy.Options) error {
 	return a.print(preview, "This is a dry run, and nothing was changed.\n\n%s", text)
 }
 
+const firstAdvice = `Copy each folder under %[1]s/nodes to its machine, and run "keyferry node --dir FOLDER" there.
+Phones need %[1]s/public.json. Keep %[1]s/secrets offline until the next change.`
+
 const copyAdvice = `Copy only %[1]s/nodes/NAME/config to each running node, which takes it up within a second.
 If an address for phones has changed, also publish %[1]s/` + deploy.AddressesFile + ` at the archive's URL.
 "keyferry status" shows each node's revision.`
 
 // redeploy makes a change to the operator's folder, and says what to do next.
-func (a *app) redeploy(advice string, change func() error) error {
+func (a *app) redeploy(change func() error) error {
+	existed, earlier := deploy.Exists(a.dir), nodesOf(a.dir)
 	if err := a.during("writing node folders", change); err != nil {
 		return err
 	}
@@ -125,6 +124,13 @@ func (a *app) redeploy(advice string, change func() error) error {
 	nodeDirs, err := deploy.NodeFolders(f.Dir)
 	if err != nil {
 		return err
+	}
+	advice := firstAdvice
+	if existed {
+		advice = copyAdvice
+		if added := slices.DeleteFunc(slices.Clone(nodes), func(name string) bool { return earlier[name] }); len(added) > 0 {
+			advice = "Copy the whole of each new node's folder under %[1]s/nodes to its machine: " + strings.Join(added, ", ") + ".\n" + advice
+		}
 	}
 	text := fmt.Sprintf("Revision %[2]d has %[3]d nodes.\n"+advice, a.dir, f.Revision(), len(nodes))
 	// They are not deleted here, because a node may be running from one, with its only data.
@@ -149,6 +155,20 @@ func (a *app) redeploy(advice string, change func() error) error {
 	return a.print(shown, "%s\n%s%s", text, describeRegionRisks(risks), describeMissing(missing))
 }
 
+// nodesOf returns the names in a folder's configuration, or none if it cannot be read.
+func nodesOf(dir string) map[string]bool {
+	f, err := deploy.Open(dir)
+	if err != nil {
+		return nil
+	}
+	defer f.Close()
+	names := map[string]bool{}
+	for _, n := range f.Layout().Nodes() {
+		names[n.Name] = true
+	}
+	return names
+}
+
 func (a *app) changeOptions() deploy.Options {
 	return deploy.Options{AskNodes: true, NodesDown: a.nodesDown}
 }
@@ -159,7 +179,7 @@ func (a *app) rotateCommand() *cobra.Command {
 		&cobra.Command{
 			Use: "certificates --dir D", Short: "Give every node and the operator a new certificate", Args: cobra.NoArgs,
 			RunE: func(*cobra.Command, []string) error {
-				return a.redeploy(copyAdvice, func() error { return a.changeOptions().RenewCertificates(a.dir) })
+				return a.redeploy(func() error { return a.changeOptions().RenewCertificates(a.dir) })
 			},
 		},
 		a.steppedRotation("authority", "Replace the authority that signs certificates", deploy.Options.RotateAuthority),
@@ -179,7 +199,7 @@ func (a *app) steppedRotation(name, short string, rotate func(deploy.Options, st
 		ValidArgs: []string{string(deploy.Add), string(deploy.Switch), string(deploy.Drop)},
 		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
 		RunE: func(_ *cobra.Command, args []string) error {
-			return a.redeploy(copyAdvice, func() error { return rotate(a.changeOptions(), a.dir, deploy.Step(args[0])) })
+			return a.redeploy(func() error { return rotate(a.changeOptions(), a.dir, deploy.Step(args[0])) })
 		},
 	}
 }

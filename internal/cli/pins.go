@@ -25,20 +25,23 @@ func examineSeals(ctx context.Context, f *deploy.Folder, report *status.Report) 
 	if err != nil || f.Credentials().Identity.Role == layout.Publisher { // which may ask for no proof
 		return seals{unexamined: err}
 	}
-	var sealed, silent []*layout.Log
+	var sealed, silent, perhaps []*layout.Log
 	for _, log := range f.Layout().Logs {
 		recovered := slices.ContainsFunc(recovery.Ends(), func(end chain.End) bool { return end.Log == log.ID() })
 		switch shown := report.Log(log.Name); {
 		case recovered, f.Layout().Successor(log.Name) == nil:
 		case shown.TreeSize == 0 && isViewer(f): // its folder has no archive
+		case shown.TreeSize == 0 && len(log.Sequencers) > 0 && !shown.HasEnded():
+			perhaps = append(perhaps, log)
 		case shown.TreeSize == 0: // a retired log may be stopped long before it leaves the cluster file
 			silent = append(silent, log)
 		case shown.Sealed, len(log.Sequencers) == 0:
 			sealed = append(sealed, log)
 		}
 	}
+	archived, _ := f.ExamineSeals(ctx, nil, perhaps) // without an archive, nothing suggests that such a log has a seal
 	examined, err := f.ExamineSeals(ctx, sealed, silent)
-	return seals{examined, err}
+	return seals{append(archived, examined...), err}
 }
 
 func (s seals) unconfirmed() (pins []deploy.Pin) {

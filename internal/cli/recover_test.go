@@ -351,6 +351,7 @@ func TestStatusSaysThatARecoveryHasLeftALog(t *testing.T) {
 	d.kill("old-")
 	d.run(0, "recover")
 	earlier.says(3, "a recovery has left it", "status")
+	earlier.statusSaysOnly("Start none of its nodes.", "start the node again")
 }
 
 func TestRecoverFromAFork(t *testing.T) {

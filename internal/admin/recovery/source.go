@@ -94,7 +94,9 @@ func (r *Recovery) openCopies(log *layout.Log, vouched ...kt.Hash) *source {
 			s.problems = append(s.problems, c.Busy)
 		} else if c.Busy != nil {
 			s.busy = append(s.busy, c.Busy)
-		} else if err := s.open(r.Host, c, slices.Delete(slices.Clone(r.Copies[log.Name]), i, i+1)...); err != nil {
+		} else if err := s.open(r.Host, c, slices.Delete(slices.Clone(r.Copies[log.Name]), i, i+1)...); errors.Is(err, store.ErrNoStore) && c.Damage == nil {
+			s.problems = append(s.problems, fmt.Errorf("%s: %w. If it is a node folder, name its data/", c.Name, err))
+		} else if err != nil {
 			s.problems = append(s.problems, fmt.Errorf("%s: %w", c.Name, errors.Join(err, c.Damage)))
 		}
 	}

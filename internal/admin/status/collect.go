@@ -84,6 +84,9 @@ type Log struct {
 	formerLeader  string     // see remember
 	lastMove      *knownMove // likewise
 	allDown       bool
+	stopped       bool      // no sequencer or replica answers, which may be the operator's doing
+	closed        bool      // by a recovery, at most of its witnesses
+	ended         bool      // a later log records its seal
 	awaitsLeases  bool      // the fence has reached the last rank whose leases have ended
 	successor     kt.Hash   // that its move has named, or zero
 	cutOff        bool      // from the log before it
@@ -156,6 +159,7 @@ func Collect(ctx context.Context, net rpc.Network, cluster *layout.Cluster) *Rep
 		return nil
 	})
 	r.checkEndings(ctx, o)
+	r.checkClosures(ctx, net)
 	r.checkReach(ctx, net)
 	for _, l := range r.Logs {
 		switch p, next := l.Move, cluster.Successor(l.Name); {

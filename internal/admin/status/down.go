@@ -15,7 +15,8 @@ func (r *Report) noteDown() {
 			return false
 		}
 		l := r.Log(n.Log)
-		return l.allDown && l.Outage != "" || n.Role == layout.Mover && l.Move != nil && l.Move.Obstacle == noMover(l.Name)
+		meant := (l.stopped || l.closed || l.Outage == abandoned) && n.Role != layout.Auditor && n.Role != layout.Lookup // perhaps to be down
+		return (l.allDown || meant) && l.Outage != "" || n.Role == layout.Mover && l.Move != nil && l.Move.Obstacle == noMover(l.Name)
 	}
 	for _, role := range []layout.Role{layout.Lookup, layout.Sequencer, layout.Replica, layout.Witness, layout.Mover, layout.Auditor, layout.Registrar} {
 		for _, shared := range []bool{true, false} {
@@ -112,8 +113,13 @@ func (r *Report) outageRemedy(l *Log) string {
 		return "Wipe nothing and restart nothing. Follow \"When the log halts\" in docs/operations.md."
 	case l.unreached:
 		return strings.TrimSpace("Check the edges, the balancer and their certificates. " + strings.Join(l.Unreachable[:min(len(l.Unreachable), 1)], ""))
-	case len(down) > 0 && l.Outage != abandoned:
-		return r.howToStart(down) + " Nothing that was saved is lost while the disks last, so begin no recovery."
+	case l.Outage == abandoned:
+		return "Start none of its nodes. Finish the steps in docs/recovery.md, from publishing the archive."
+	case l.closed:
+		return "A recovery has closed this log. Keep its witnesses running and its other nodes stopped, and finish or cancel the recovery, as docs/recovery.md describes."
+	case len(down) > 0:
+		return onlyIf(l.stopped, "If you stopped this log to recover or to retire it, leave it stopped. Otherwise it must run again. ") +
+			r.howToStart(down) + " Nothing that was saved is lost while the disks last, so begin no recovery for that alone."
 	}
 	return "Do what the cause above says. Otherwise read the logs of the nodes that are not ready, and check the network between them."
 }

@@ -9,6 +9,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -16,6 +17,8 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/operator"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -189,12 +192,39 @@ func (l *Log) hasJustBeenSealed(ctx context.Context, o operator.Operator, of *la
 
 func (l *Log) checkAbandoned(ctx context.Context, o operator.Operator, of *layout.Log, later []*layout.Log) error {
 	ending, err := o.Ending(ctx, of, later)
-	if ending == operator.Abandoned {
+	if l.ended = ending == operator.Ended; ending == operator.Abandoned {
 		l.Outage = abandoned
 	} else if ending == operator.Ended && !l.hasJustBeenSealed(ctx, o, of) {
 		l.Outage, l.Waiting = operator.Unsealed, ""
 	}
 	return err
+}
+
+// HasEnded reports whether a later log records this one's seal. That is asked only of a log whose own nodes show none.
+func (l *Log) HasEnded() bool { return l.ended }
+
+// checkClosures finds the logs that a recovery has closed. Until its notice is recorded, only their witnesses know of that.
+func (r *Report) checkClosures(ctx context.Context, net rpc.Network) {
+	nodes := r.byName()
+	for _, l := range r.Logs {
+		if l.Outage == "" {
+			continue
+		}
+		witnesses := r.cluster.Log(l.Name).Witnesses
+		var closed atomic.Int32
+		_ = host.Each(host.OS{}, len(witnesses), callers, func(i int) error { // a silent witness says nothing either way
+			name := witnesses[i].Name
+			if nodes[name].Usage == nil {
+				return nil
+			}
+			state, err := protocol.WitnessStatus.Call(ctx, net, name, &rpc.None{}, callLimit)
+			if err == nil && state.Closure != protocol.Open {
+				closed.Add(1)
+			}
+			return nil
+		})
+		l.closed = 2*int(closed.Load()) > len(witnesses)
+	}
 }
 
 // Waits says what keeps a server from running, from copying or from voting, or is empty.

@@ -77,6 +77,7 @@ func (r *Report) diagnose(cluster *layout.Cluster) {
 			continue
 		}
 		l.allDown = !slices.ContainsFunc(r.Nodes, func(n *Node) bool { return n.Log == l.Name && n.Usage != nil })
+		l.stopped = countRunning(slices.Concat(of.Sequencers, of.Replicas()), nodes) == 0
 		l.Audit, l.Failing, l.Next = auditOf(of, nodes), l.failing(of, nodes), r.nextStep(l.Name, l.Move)
 		r.Troubles = append(r.Troubles, r.troublesOf(l, of, nodes)...)
 	}
