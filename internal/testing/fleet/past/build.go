@@ -51,7 +51,7 @@ type Options struct {
 	Lent bool
 	// Workers defaults to the number of cores. Each holds one shard of a partition in memory at a time.
 	Workers int
-	// Progress may be nil. Only the machine of the first replica reports any.
+	// Progress may be nil. Only the foreman's machine reports any.
 	Progress io.Writer
 }
 
@@ -132,8 +132,14 @@ func (b *build) fingerprint() kt.Hash {
 	return sha256.Sum256(text)
 }
 
-// foremanNode is the replica beside which the foreman runs.
-func (b *build) foremanNode() *layout.Node { return b.log.Cells[0].Replicas[0] }
+// foremanNode is the replica beside which the foreman runs. Among hundreds of machines that is much work,
+// so it goes to the last cell, which in a log with lookup cells has the fewest files to receive.
+func (b *build) foremanNode() *layout.Node {
+	if last := b.log.Cells[len(b.log.Cells)-1].Replicas; b.Lent {
+		return last[len(last)-1]
+	}
+	return b.log.Cells[0].Replicas[0]
+}
 
 func (b *build) run(ctx context.Context) (head *epoch.Head, err error) {
 	ctx, fail := context.WithCancelCause(ctx)

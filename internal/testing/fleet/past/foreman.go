@@ -18,7 +18,7 @@ import (
 // One machine sends a run to all replicas, so they have work only while there are about as many senders as replicas.
 func (b *build) runsAhead() int { return min(max(32, len(b.log.Replicas())), 512) }
 
-// foreman deals out a build's jobs and keeps its stages apart. It runs beside the first replica.
+// foreman deals out a build's jobs and keeps its stages apart. It runs beside one replica.
 // Machines differ in speed, so each takes the next job when it is free. Every call to the foreman
 // may be repeated.
 type foreman struct {
