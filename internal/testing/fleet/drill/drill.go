@@ -142,7 +142,7 @@ func (d *Drill) awaitTrails(ctx context.Context) error {
 
 // playAndCheck checks the labels however the scenario has ended, since a run that went wrong is the likeliest to have lost one.
 func (d *Drill) playAndCheck(ctx, interrupt context.Context, scenario *Scenario) error {
-	defer Background(ctx, collectEarly)()
+	defer Background(ctx, func(ctx context.Context) { collectEarly(ctx, d.WarmUp) })()
 	drain := Background(ctx, func(stop context.Context) { d.Traffic.Run(ctx, stop, d.WarmUp) })
 	err := d.Measure(ctx, func() error {
 		err := d.together(ctx, interrupt, func() error { return scenario.Play(interrupt, d) })

@@ -91,7 +91,7 @@ func runSleepers(shard site.Talk) error {
 		defer pprof.StopCPUProfile()
 	}
 	m.began = time.Now()
-	go collectEarly(context.Background())
+	go collectEarly(context.Background(), 0)
 	go m.work(context.Background(), m.run)
 	return shard.Decode(new(bool)) // which ends when the shard hangs up
 }
