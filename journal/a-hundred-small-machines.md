@@ -7,3 +7,23 @@ A run on a thousand machines costs 17 core-hours a minute, so we can afford one.
 1. Does a server with one core and 4 GiB carry its share, once each packet passes through a real network stack and a tunnel?
 2. How long do the build and the making of devices take on such machines?
 3. Do the timed faults, the end after a tenth of the move and the merged report work?
+
+## The first run: the lookup cells are full
+
+That was 29de7341, for 20 core-hours, with five lookup cells of eight and 35 generators. It ran once, and the hosts took 15% of the servers' time.
+
+| | Result |
+| --- | --- |
+| The build | 143 s: 23 to prove labels, 10 to build trees, and 110 for the log tree of 47 million entries |
+| Devices and past heads | 27 s |
+| The faults, the end at a tenth, the report | They worked. The leader's death stopped writes for 0.3 s. The final check of 114,122 labels found no violation. |
+| Lookups | **4.9% missed, with a p50 of 37 ms and a p99 of 1,098.** A bare exchange of the same size had a p99 of 57 ms. |
+| The old log's lookup cells | 28 busy cores for 19,000 lookups a second, or 1.4 ms each. Over half of that was the kernel and the tunnel. |
+| Generators | 0.43 cores each for the process. They lagged by over 100 ms in 2,015 of their 11,000 seconds. |
+| The old leader's machine | 0.3 busy before the move, and 0.4 in it |
+
+We had planned on 1.1 ms a lookup. Three things followed from the run.
+
+- **45% of the proofs fetched trails, with the cache a quarter full.** Each was a label's first lookup, and a server sent 2,000 packets a second for 490 lookups. So replicas now [fill their caches](filling-the-trails.md).
+- **One range's holders made most of the misses in every cell.** One of its five machines lost 52% of its time to the host.
+- **Even a quick generator lagged by 60 to 400 ms in about every other ten seconds.** Each made a sync every 17 s, so we put that down to checking 500 labels on one core. `--sync-shards` now gives those to generators that make no lookups.
