@@ -73,7 +73,7 @@ A replica both makes and answers each kind of call to its peers, so it handles s
 
 ## Open
 
-- No change here has been timed on separate machines, or with a server that was full.
+- No change here has been timed by itself on separate machines. A second run on 100, at a2299afe, had them all and filled caches too. The old lookup cells then took 17 cores at rest in place of 28.
 - A slow or dead holder's lookups still go to its six counterparts, whose trails are cold for them. That is a sixth more lookups, and far more work.
 - An overloaded replica still queues a lookup for up to 500 ms, and fetches trails for one that its edge has since had answered elsewhere. Refusing misses first should protect the hits. We did not build it.
 - The top's feed takes a call to every peer for each head. Gathering it in groups of eight would take 14 in place of 63, but would add a machine that can be late.
