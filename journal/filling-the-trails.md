@@ -30,7 +30,7 @@ No answer depends on any of this. A filled trail has no mark, and [is hashed up 
 
 | | Before | After |
 | --- | --- | --- |
-| First lookups that need a keeper, in the simulation: after writes, after a restart, and in each log after a move | Each, since nothing had asked for its trails | 0 of 190, 210, 400 and 400 |
+| First lookups that need a keeper, in the simulation: after writes, after a restart, and in each log after a move | 181 of 190, 210 of 210, 289 and 400 of 400 | None |
 | The fill of 102,000 trails, by each of eight replicas that shared five cores | | 2.8 to 3.6 s |
 
 Our first version fetched a new label's first rung at once, before the top had its entry, and so kept nothing for 181 of 190 labels.
