@@ -5,6 +5,9 @@
 Can 1,000 machines of one core and 4 GiB, generators included, carry the customer's 40 million accounts and load? The target is a lookup p99 of 60 ms through a leader's death, the loss of one machine in twenty, and a tenth of the move.
 Nothing had run on more than 91 machines. We could afford one run of about twenty minutes, with the building of the past. The command is at the top of `deploy/fleet/thousand.toml`.
 
+**`thousand.toml` has not run.** Only 500 machines could be had, so `five-hundred.toml` joins its machines in pairs, with two cores each. That halves the servers, and gives each leader a second core.
+The reasons and estimates below are the thousand's.
+
 ## The layout
 
 | Role | Machines | Why |
@@ -34,7 +37,7 @@ That never takes two of a partition's three voters. A random twentieth would do 
 | The top | Two calls a second for each other replica of the cell, and hashing every new leaf | None. It chose the cells' width and the pace. |
 | Edges' connections | 200,000, each with about one lookup a second, and replaced every 37 s | None. Every lookup has its own packets. |
 
-The first two sizes are calculated. They rest on the hundred's leader, whose machine spent about 350 µs on a call. Their changes do nothing at that size, so **only the run itself tests them.**
+The first two sizes are calculated. They rest on the hundred's leader, whose machine spent about 350 µs on a call. Their changes do nothing at that size, so **no rehearsal tests them.**
 
 ## What the fleet needed
 
@@ -61,7 +64,9 @@ All had a thousandth of the accounts, on five cores of a busy machine, so they t
 | 260, with 128 builders | **The build still stuck,** at 28%. Handshakes took longer than a dial's 3 s, and each listener had 4,096 abandoned ones queued. A process had a fiftieth of a core. A whole core should clear a thousand callers' handshakes within one limit (calculated). |
 | 260, with 64 builders and no generator in the build: two cells of 64, and 100 shards | It ran through both faults to a merged report, with no violation. The cores were full, so 6% of the lookups were missed. |
 
-So 300 servers never ran in a rehearsal. The most were 160.
+With one of seven generators killed under load, the others' reports and the faults were merged, and the report said that a shard was missing.
+
+No rehearsal ran 300 servers. The most were 160.
 
 ## What is left
 

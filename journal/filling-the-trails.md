@@ -35,6 +35,8 @@ No answer depends on any of this. A filled trail has no mark, and [is hashed up 
 
 Our first version fetched a new label's first rung at once, before the top had its entry, and so kept nothing for 181 of 190 labels.
 
+Fresh seeds 104000000 to 104000119 of the three kinds of seeds for lookup cells passed. The first two compare each cached path with a gathered one.
+
 ## Open
 
 - A cache that has once been full never fills again until a restart. If the own labels do not fit, those that are filled are simply the first in order of hash.
