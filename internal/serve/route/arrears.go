@@ -40,20 +40,24 @@ func newArrears(env *role.Env) *arrears {
 	return &arrears{places: host.NewSlots(env.Host, arrearsPerCore*env.Scheduler.Cores(), int(waiting))}
 }
 
-// enterInArrears waits for a request's first turn. Its later turns keep that place in the queue.
-func (r *Router) enterInArrears(ctx context.Context) error {
+// enterInArrears is Gate.Pass, and also waits for the request's first turn. Its later turns keep that place in the queue.
+func (r *Router) enterInArrears(ctx context.Context) (leave func(), err error) {
 	if r.arrears.places.Take(ctx, arrearsPatience) != nil {
-		return errArrears
+		return nil, errArrears
 	}
 	defer r.arrears.places.Release()
-	return r.env.Scheduler.Enter(ctx, admission.Monitor)
+	if leave, err = r.gate.Pass(ctx, admission.FirstRound); err != nil {
+		return nil, err
+	}
+	if err := r.env.Scheduler.Enter(ctx, admission.Monitor); err != nil {
+		leave()
+		return nil, err
+	}
+	return leave, nil
 }
 
 // isInArrears reports whether some items are the monitoring of a phone in arrears.
 func (x *request) isInArrears(ctx context.Context, open []int) bool {
-	if x.question.At.Size > 0 { // no phone can name a head, and the horizon is that of the latest
-		return false
-	}
 	var checked kt.Optional[kt.Position] // the latest entry at which the phone has checked any of its labels
 	for _, i := range open {
 		if start := cmp.Or(x.items[i].OwnerMonitor.Start, x.items[i].OwnerClose.Start); start.Set {

@@ -53,6 +53,7 @@ type Router struct {
 	env     *role.Env
 	shared  sharedAnswers
 	classes *classes
+	gate    *admission.Gate
 	arrears *arrears
 	writers rpc.Peers // an update's wait and its failure say little of how its replica reads
 	links   links
@@ -83,6 +84,7 @@ func New(env *role.Env, o Options) *Router {
 		func() float64 { return float64(o.Read.Questions.Load()) })
 	return &Router{
 		classes: newClasses(env, len(o.Follower.Place().Log.Replicas())),
+		gate:    env.Scheduler.NewGate(),
 		arrears: newArrears(env),
 		writers: env.Peers(),
 		self:    []string{env.Self.Name},
@@ -133,13 +135,16 @@ func (r *Router) answer(ctx context.Context, question *protocol.Question, grant 
 	for _, i := range open {
 		x.items[i].Round = r.Follower.Leases.NextRound()
 	}
-	if err == nil && !question.Here && x.isInArrears(ctx, open) { // a part of a peer's request has waited there
-		err = r.enterInArrears(ctx)
+	if err != nil {
+		return api.Reply{}, err
 	}
+	leave, err := x.admitMonitoring(ctx, open)
+	if err != nil {
+		return api.Reply{}, err
+	}
+	defer leave()
 	it := &x.lone[0]
 	switch {
-	case err != nil:
-		return api.Reply{}, err
 	case x.isBatch():
 		return x.answerBatch(ctx, open, out)
 	case it.Writes() && (it.ThenSearch || question.Current):
