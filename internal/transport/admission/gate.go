@@ -22,7 +22,7 @@ const (
 	// It gives up sooner after a period in which no request has passed, since the server's peers are then stuck.
 	gatePeriod, gateWaits = 400 * time.Millisecond, 4
 	// A gate starts with firstPlacesPerCore. It never has under leastPlacesPerCore, nor under leastPlaces.
-	firstPlacesPerCore, leastPlacesPerCore, leastPlaces = 16, 2, 4
+	firstPlacesPerCore, leastPlacesPerCore, leastPlaces = 16, 4, 8
 	// laterRoundsInARow is how many later rounds pass while a first round waits. A call has one or two.
 	laterRoundsInARow = 3
 )
@@ -48,6 +48,7 @@ type Gate struct {
 	mu     sync.Mutex
 	places float64
 	taken  int
+	extra  int // of those, all but each token's first
 	lines  [rounds][]*visitor
 	streak int // later rounds that have passed since a first one did
 	tokens map[*Account]*gateUse
@@ -148,7 +149,9 @@ func (g *Gate) release(v *visitor, took time.Duration) {
 		g.places = max(g.places+gateStep*spare, g.least)
 	}
 	g.taken--
-	v.use.inside--
+	if v.use.inside--; v.use.inside > 0 {
+		g.extra--
+	}
 	g.forgetIdle(v)
 	g.admit()
 }
@@ -172,10 +175,11 @@ func (g *Gate) admit() {
 	}
 }
 
-// admitFrom gives a place to the oldest visitor of a line whose token has under three quarters of them, and reports whether there was one.
+// admitFrom gives a place to the oldest visitor of a line that may have one, and reports whether there was one.
+// Tokens that already have a place get only half of the places between them, since most phones have a token each.
 func (g *Gate) admitFrom(round Round) bool {
-	line, most := g.lines[round], int(g.places)*3/4
-	i := slices.IndexFunc(line, func(v *visitor) bool { return v.use.inside < most })
+	line, roomy := g.lines[round], g.extra < int(g.places)/2
+	i := slices.IndexFunc(line, func(v *visitor) bool { return v.use.inside == 0 || roomy })
 	if i < 0 {
 		return false
 	}
@@ -186,7 +190,9 @@ func (g *Gate) admitFrom(round Round) bool {
 	g.taken++
 	g.passed.Add(1)
 	v.use.waiting--
-	v.use.inside++
+	if v.use.inside++; v.use.inside > 1 {
+		g.extra++
+	}
 	v.inside = true
 	close(v.ready)
 	return true

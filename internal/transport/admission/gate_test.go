@@ -97,6 +97,20 @@ func TestOneTokensEndlessRequestsLeavePlacesForPhones(t *testing.T) {
 	}
 }
 
+func TestTwoTokensSlowRequestsLeavePlacesForPhones(t *testing.T) {
+	const d = 20 * time.Second
+	g := newGated(t)
+	slow := func(token *admission.Account) func() error {
+		return func() error { return g.request(token, admission.LaterRound, g.after(time.Second)) }
+	}
+	var phones outcome
+	g.run(t, g.offer(20, d, new(outcome), slow(phoneToken())), g.offer(20, d, new(outcome), slow(phoneToken())),
+		g.offer(30, d, &phones, func() error { return g.request(phoneToken(), admission.FirstRound, g.after(20*time.Millisecond)) }))
+	if phones.refused > 0 {
+		t.Errorf("the phones came to %+v", phones)
+	}
+}
+
 func TestAFloodOfLaterRoundsLeavesFirstOnesAQuarter(t *testing.T) {
 	const d, work = 10 * time.Second, 10 * time.Millisecond
 	g := newGated(t)
