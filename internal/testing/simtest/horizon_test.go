@@ -338,3 +338,24 @@ func TestARemovedServerCanBeDeclaredOffBeforeAMoveWaitsForIt(t *testing.T) {
 	c.must(c.operator.Start(ctx, "old", operator.Pace{}))
 	c.eventually(5*time.Minute, "all have moved", func() bool { return c.progress().Done })
 }
+
+// The operator cannot ask a removed server whether it runs, so only the wait for its lease covers a word that is false.
+func TestARemovedServerThatIsDeclaredOffAndRunsOnGivesNoMovedValue(t *testing.T) {
+	c, labels := slowMove(t, 1)
+	c.changeOld(func(l *layout.Log) { l.Cells = append(l.Cells, cutCell(l, "d", "a", 1)) })
+	c.awaitServing()
+	c.Sleep(3 * time.Second)
+	c.Net.Isolate(c.Machine("old-d-1"))
+	c.changeOld(func(l *layout.Log) { l.Cells = l.Cells[:3] })
+	c.must(c.operator.DeclareOff(ctx, "old", []string{"old-d-1"}))
+	if len(c.giving("old-d-1", labels, c.Now())) == 0 {
+		t.Fatal("its lease has ended before the move")
+	}
+	c.must(c.operator.Start(ctx, "old", operator.Pace{}))
+	c.eventually(10*time.Minute, "all have moved", func() bool {
+		if given := c.giving("old-d-1", c.swept(labels), c.Now()); len(given) > 0 {
+			t.Fatalf("it gave the old value of %d moved labels", len(given))
+		}
+		return c.progress().Done
+	})
+}
