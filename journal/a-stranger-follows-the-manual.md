@@ -68,7 +68,7 @@ The seven pages went from 20,356 words to about 18,900 by `wc -w`, or from 19,20
 - Not run: systemd, rsync, a bucket, a token issuer, regions, a signer, an auditor, lookup cells, resharding, a cold start, a reseed and a halt.
 - `status` calls a retired or abandoned log "Phones fail" until it leaves the cluster file, although phones are served. `status --wait` cannot be used meanwhile.
 - Before `recover` has closed a log, `status` still gives the command that starts it, after its warning.
-- `recover --stolen` applies the folder's own erasures without a word, and its dry run does not count them. Only the page warns of that.
+- `recover --stolen` applies the folder's own erasures without asking. It and its dry run now count them and say how to withdraw one, but the real run does not wait for an answer.
 - If an `init` follows an unconfirmed `rotate token-key drop`, repeating the drop says that the next step is `add`.
 - `Attest` names an option when the app knows no registrar, and not the unpublished archive. Nothing warns the operator of that either.
 - `erase` counts lookup servers as replicas. Messages say "the log3 log", and `init` prints its advice about edges as if it were an error.

@@ -157,6 +157,11 @@ func (r *recovering) run(ctx context.Context, f *deploy.Folder, _ []string) erro
 		shown.Done()
 		return r.reopen(ctx, job)
 	}
+	if warning, err := r.trustedErasures(job); err != nil {
+		return err
+	} else if warning != "" {
+		fmt.Fprintln(r.log, warning)
+	}
 	outcome, err := r.fill(ctx, job)
 	if shown.Done(); err != nil {
 		return adviseOnCopies(err)
@@ -167,11 +172,17 @@ func (r *recovering) run(ctx context.Context, f *deploy.Folder, _ []string) erro
 	return job.CheckApplied(recovery.AnyRepeat) // an erasure may have turned up since an earlier run recorded the notice
 }
 
+// filled reports whether an earlier run has filled the target.
+func (r *recovering) filled() bool {
+	_, err := os.Stat(r.path(r.to + ".notice"))
+	return err == nil
+}
+
 // strandedApps says which apps can read a log that is to be left, but not the target. It returns "" if all can,
 // or if the target has been filled, since the operator's word was given then.
 func (r *recovering) strandedApps() string {
 	cluster := r.folder.Layout()
-	if _, err := os.Stat(r.path(r.to + ".notice")); err == nil {
+	if r.filled() {
 		return ""
 	}
 	for _, log := range cluster.Logs {

@@ -4,6 +4,9 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
+	"regexp"
+	"slices"
+	"strings"
 	"testing"
 
 	"keyferry.example/keyferry/internal/admin/backup"
@@ -63,4 +66,26 @@ func TestARecoveryInAMoveBringsBackWhatAThiefErasedInBothLogs(t *testing.T) {
 		d.says(0, fmt.Sprintf(`"imported key %d"`, i), "lookup", "--allow-reverted", "--device=contact", fmt.Sprint("account-", i))
 	}
 	d.says(0, "was erased", "lookup", "--device=contact", fmt.Sprint("account-", stolen))
+}
+
+// The thief erases an account from the operator's own folder, whose records a recovery trusts.
+func TestARecoveryFromATheftCountsTheErasuresThatItWillApplyUnasked(t *testing.T) {
+	d, place := startRecoveryDrill(t), t.TempDir()
+	var trusted backup.Summary
+	d.must(json.Unmarshal([]byte(d.run(0, "backup", "--json", "--to", place)), &trusted))
+	command := []string{"recover", "--backup", place, "--stolen", fmt.Sprint("--head=old=", trusted.Logs[0].Size)}
+	dry := append(slices.Clip(command), "--dry-run")
+	if out := d.run(0, dry...); strings.Contains(out, "--withdraw") {
+		t.Errorf("with no erasure, the dry run says:\n%s", out)
+	}
+	d.run(0, "erase", "account-1")
+	thiefs := regexp.MustCompile(`\d{8}T[\d.]+Z-\w+`).FindString(d.run(0, "erasures"))
+	d.run(0, "erase", "account-2")
+	d.says(0, "(erasures: 2, labels: 2)", dry...)
+	d.says(0, "keyferry erasures --withdraw ID", dry...)
+
+	d.run(0, "erasures", "--withdraw", thiefs)
+	d.says(0, "(erasures: 1, labels: 1)", append(command, "--revive")...)
+	d.says(0, `"imported key 1"`, "lookup", "--allow-reverted", "--device=contact", "account-1")
+	d.says(0, "was erased", "lookup", "--device=contact", "account-2")
 }

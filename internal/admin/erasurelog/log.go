@@ -190,6 +190,23 @@ func (t *Log) Gather(ctx context.Context, folders []host.Disk, stolen bool) (who
 	return t.addOthers(ctx, folders, stolen)
 }
 
+// Trusted lists the erasures that a recovery from a theft applies without asking, oldest first. Those are the folder's own
+// that some log took and that have not been withdrawn, so it asks no node.
+func (t *Log) Trusted() ([]Entry, error) {
+	own, err := t.own()
+	if err != nil {
+		return nil, err
+	}
+	c, err := t.folder.erasureLogCipher()
+	if err != nil {
+		return nil, err
+	}
+	index, err := indexSet(c, own, func(record *erasureLogRecord, _ []byte) sourced { return sourced{record, true, false} })
+	return slices.DeleteFunc(index.List(nil), func(e Entry) bool {
+		return e.Withdrawn || !e.Complete && !slices.ContainsFunc(e.Logs, func(l operator.LogErasure) bool { return l.Size > 0 })
+	}), err
+}
+
 // Browse is Gather for a listing, which matches no label. So it needs no entry's key, and passes over files that are no entry.
 func (t *Log) Browse(ctx context.Context) (whole bool, err error) {
 	keys, err := t.folder.erasureLogKeys()
@@ -242,17 +259,28 @@ func (t *Log) addOthers(ctx context.Context, folders []host.Disk, stolen bool) (
 	})
 	whole = answers.Whole(cluster)
 	t.partial = !whole
+	index, err := indexSet(c, t.gathered, func(record *erasureLogRecord, sealed []byte) sourced {
+		return sourced{record, own[string(sealed)], stolen && !own[string(sealed)]}
+	})
+	if err != nil {
+		return false, err
+	}
+	t.Index = index
+	return whole, ctx.Err()
+}
+
+// indexSet indexes the records of a set that a cipher opens. source says where each came from.
+func indexSet(c *erasureLogCipher, set *erasures.Set, source func(record *erasureLogRecord, sealed []byte) sourced) (Index, error) {
 	var records []sourced
-	for _, sealed := range t.gathered.Records() {
+	for _, sealed := range set.Records() {
 		record, err := c.open(sealed)
 		if err != nil {
-			return false, err
+			return Index{}, err
 		} else if record != nil {
-			records = append(records, sourced{record, own[string(sealed)], stolen && !own[string(sealed)]})
+			records = append(records, source(record, sealed))
 		}
 	}
-	t.Index = indexRecords(records)
-	return whole, ctx.Err()
+	return indexRecords(records), nil
 }
 
 // note keeps a record in the folder, and among those that were gathered.
