@@ -42,7 +42,7 @@ func charts(logs []*Log, history []sample) []chart {
 			quantity{"p99", func(l load) float64 { return of(l).Tail }}, quantity{"p50", func(l load) float64 { return of(l).Median }})
 	}
 	return []chart{
-		newChart(chart{Title: "Lookups a second"}, logs, history,
+		newChart(chart{Title: "Lookups a second, with retries"}, logs, history,
 			quantity{"", func(l load) float64 { return l.Lookups }}, quantity{"refused", func(l load) float64 { return l.Shed }}),
 		newChart(chart{Title: "Updates a second"}, logs, history, quantity{"", func(l load) float64 { return l.Updates }}),
 		waits("Phones' wait, from outside", func(l load) wait { return l.Outside }),

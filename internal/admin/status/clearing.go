@@ -2,6 +2,7 @@ package status
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"keyferry.example/keyferry/internal/transport/protocol"
@@ -21,4 +22,14 @@ func uncleared(leader *protocol.SequencerState) string {
 		return "the voting cells have changed, or most of them or of the sequencers have restarted, so earlier leases must end, which takes up to idle_lease"
 	}
 	return ""
+}
+
+// deadLeaseholders names the servers that are down, and that the move out of a log will have to wait for.
+func (r *Report) deadLeaseholders(log string) (names []string) {
+	for _, n := range r.Nodes {
+		if n.State == "down" && n.Log == log && slices.Contains(r.Log(log).unheard, n.Name) {
+			names = append(names, n.Name)
+		}
+	}
+	return names
 }

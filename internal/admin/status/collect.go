@@ -92,6 +92,7 @@ type Log struct {
 	cutOff        bool      // from the log before it
 	moversTrouble string    // which may be only their own network's
 	uncleared     string    // see the function
+	unheard       []string  // the servers that have yet to acknowledge its move's horizon
 	unreached     bool      // it answers at no URL that phones are given
 	watchedSince  time.Time // by the replica that made Room's forecast
 }
@@ -395,6 +396,7 @@ func (l *Log) noteSequencers(of *layout.Log, nodes map[string]*Node) *protocol.M
 		l.moversTrouble, l.uncleared = leader.Sequencer.MoversTrouble, uncleared(leader.Sequencer)
 		if c := leader.Sequencer.Clearing; c != nil {
 			l.awaitsLeases = min(c.Cleared, c.Outlasted) <= leader.Sequencer.Move.Marks.Fenced
+			l.unheard = c.Silent
 		}
 	}
 	return plan

@@ -16,6 +16,10 @@ func (r *Report) noteDown() {
 		}
 		l := r.Log(n.Log)
 		meant := (l.stopped || l.closed || l.Outage == abandoned) && n.Role != layout.Auditor && n.Role != layout.Lookup // perhaps to be down
+		// A recovery needs the witnesses, and so does a restart.
+		if n.Role == layout.Witness && l.Outage != abandoned && !l.ended {
+			meant = false
+		}
 		return (l.allDown || meant) && l.Outage != "" || n.Role == layout.Mover && l.Move != nil && l.Move.Obstacle == noMover(l.Name)
 	}
 	for _, role := range []layout.Role{layout.Lookup, layout.Sequencer, layout.Replica, layout.Witness, layout.Mover, layout.Auditor, layout.Registrar} {

@@ -109,7 +109,7 @@ func TestEachFaultHasItsCostAndItsRemedy(t *testing.T) {
 		harm      Harm
 		want, not []string
 	}{
-		"a known load": {spoil: func(scene) {}, want: []string{"nodes are ready", "Lookups a second</dt><dd>600<", "Updates a second</dt><dd>60<", "about 5.0×", "a0 is 20% busy", "start --percent 1 --dir D"}},
+		"a known load": {spoil: func(scene) {}, want: []string{"nodes are ready", "Lookups a second</dt><dd>600 <small>with retries<", "Updates a second</dt><dd>60<", "about 5.0×", "a0 is 20% busy", "start --percent 1 --dir D"}},
 		"a shared server is one node": {
 			spoil: func(s scene) { s.each("sabc", func(n *Node) { n.Server = "one" }) },
 			want:  []string{"All 1 nodes"},
@@ -170,6 +170,23 @@ func TestEachFaultHasItsCostAndItsRemedy(t *testing.T) {
 				moving(s, operator.Progress{Frozen: 40, Obstacle: noMover("old"), Left: time.Hour})
 			},
 			harm: PhonesFail, want: []string{"About 40 accounts are frozen, and their owners cannot update", "keyferry@m"}, not: []string{"1h0m0s"},
+		},
+		"a dead server will hold up the move": {
+			spoil: func(s scene) { kill(s, "b0"); s.log.unheard = []string{"a1", "b0"}; moving(s, operator.Progress{}) },
+			want:  []string{"Bring b0 back", "resume --is-off b0 --dir D"}, not: []string{"Nothing is needed"},
+		},
+		"a dead server is declared off": {
+			spoil: func(s scene) { kill(s, "b0"); moving(s, operator.Progress{}) },
+			want:  []string{"Nothing is needed"},
+		},
+		"a closed log loses a witness": {
+			spoil: func(s scene) {
+				s.each("sabc", func(n *Node) { kill(s, n.Name) })
+				s.log.closed = true
+				s.Nodes = append(s.Nodes, &Node{Name: "w1", Log: "old", Role: layout.Witness, State: "down"},
+					&Node{Name: "w2", Log: "old", Role: layout.Witness, State: "ready", Usage: &deploy.Usage{Ready: true}})
+			},
+			harm: PhonesFail, want: []string{"Keep its witnesses running", "w1 is down", "keyferry@w1"}, not: []string{"keyferry@s1"},
 		},
 		"a trial has ended": {spoil: func(s scene) { moving(s, operator.Progress{Resting: true}) }, want: []string{"keyferry migrate start --percent 100 --dir D"}},
 		"a move is paused":  {spoil: func(s scene) { moving(s, operator.Progress{Resting: true, Paused: true}) }, want: []string{"keyferry migrate resume --dir D"}},

@@ -79,7 +79,7 @@ func (r *Report) nextStep(log string, p *operator.Progress) string {
 	migrate := func(words string) string {
 		return "`keyferry migrate " + words + onlyIf(len(logs) > 2 && logs[len(logs)-2].Name != log, " --log "+log) + "`"
 	}
-	switch {
+	switch dead := r.deadLeaseholders(log); {
 	case p == nil:
 		return ""
 	case p.Sealed:
@@ -96,6 +96,9 @@ func (r *Report) nextStep(log string, p *operator.Progress) string {
 		return "Go on with " + migrate("resume") + "."
 	case p.Resting:
 		return "Once the trial has satisfied you, move the rest with " + migrate("start --percent 100") + "."
+	case len(dead) > 0:
+		return fmt.Sprintf("Bring %s back, or the move will soon wait. If a server is gone for good, make sure that its machine is off, and run %s.",
+			list(dead), migrate("resume --is-off "+strings.Join(dead, ",")))
 	case p.Fenced == 0, p.AwaitsLeases:
 		return fmt.Sprintf("Nothing is needed. The leases end within %s, and %s follows the move.", span(r.cluster.Log(log).IdleLease), migrate("wait"))
 	}
