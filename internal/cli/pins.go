@@ -26,12 +26,13 @@ func examineSeals(ctx context.Context, f *deploy.Folder, report *status.Report) 
 		return seals{unexamined: err}
 	}
 	var sealed, silent, perhaps []*layout.Log
+	reached := slices.ContainsFunc(report.Nodes, func(n *status.Node) bool { return n.Usage != nil }) // otherwise any log may be sealed
 	for _, log := range f.Layout().Logs {
 		recovered := slices.ContainsFunc(recovery.Ends(), func(end chain.End) bool { return end.Log == log.ID() })
 		switch shown := report.Log(log.Name); {
 		case recovered, f.Layout().Successor(log.Name) == nil:
 		case shown.TreeSize == 0 && isViewer(f): // its folder has no archive
-		case shown.TreeSize == 0 && len(log.Sequencers) > 0 && !shown.HasEnded():
+		case shown.TreeSize == 0 && len(log.Sequencers) > 0 && !shown.HasEnded() && reached:
 			perhaps = append(perhaps, log)
 		case shown.TreeSize == 0: // a retired log may be stopped long before it leaves the cluster file
 			silent = append(silent, log)
