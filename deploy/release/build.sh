@@ -23,7 +23,7 @@ export SOURCE_DATE_EPOCH
 # archive PLATFORM FOLDER
 archive() {
 	CGO_ENABLED=0 GOEXPERIMENT=simd GOOS=${1%/*} GOARCH=${1#*/} go build -tags release -trimpath -o "$2/" ./cmd/keyferry
-	git archive HEAD LICENSE README.md CHANGELOG.md docs deploy ':!deploy/fleet' ':!deploy/release' | tar -x -C "$2"
+	git archive HEAD LICENSE README.md CHANGELOG.md SECURITY.md docs deploy ':!deploy/fleet' ':!deploy/release' | tar -x -C "$2"
 	tar -czf "$out/${2##*/}.tar.gz" --sort=name --mtime="@$SOURCE_DATE_EPOCH" --owner=0 --group=0 --numeric-owner -C "${2%/*}" "${2##*/}"
 }
 
@@ -34,7 +34,7 @@ debian() {
 	install -D -m 644 -t "$root/usr/lib/systemd/system" deploy/*.service
 	install -D -m 644 deploy/release/sysusers.conf "$root/usr/lib/sysusers.d/keyferry.conf"
 	install -D -m 644 LICENSE "$root/usr/share/doc/keyferry/copyright"
-	cp -r "$2"/{README.md,CHANGELOG.md,docs,deploy} "$root/usr/share/doc/keyferry"
+	cp -r "$2"/{README.md,CHANGELOG.md,SECURITY.md,docs,deploy} "$root/usr/share/doc/keyferry"
 	install -D -t "$root/DEBIAN" deploy/release/postinst
 	# To dpkg, 0.7.0~dev comes before 0.7.0.
 	sed -e "s/@VERSION@/${version/-/\~}/" -e "s/@ARCHITECTURE@/$1/" deploy/release/control >"$root/DEBIAN/control"
