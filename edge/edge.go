@@ -92,7 +92,7 @@ func New(o Options) (*Edge, error) {
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	_ = e.tokens.Follow(e.ctx, token.Policy{}) // a policy with no keys is valid, and accepts no token
 	e.relay = relay.New(relay.Options{
-		Host: host.OS{}, Send: e.upstream.send, Full: e.upstream.full, Busy: e.upstream.busy, LeastHedge: leastHedge, Seeds: e.seeds, Token: o.Token, Adopt: e.adopt,
+		Host: host.OS{}, Send: e.upstream.send, Full: e.upstream.full, LeastHedge: leastHedge, Seeds: e.seeds, Token: o.Token, Adopt: e.adopt,
 		Shed: e.countShed, Region: o.Region, Order: uint16(rand.Uint32()), Logger: o.Logger, Metrics: o.Metrics,
 	})
 	go e.relay.Run(e.ctx)

@@ -94,9 +94,6 @@ func (u *upstream) send(ctx context.Context, url string, request *api.Request, l
 // full implements relay.Options.Full.
 func (u *upstream) full(url string) bool { return u.current.Load().named.Full(url) }
 
-// busy implements relay.Options.Busy.
-func (u *upstream) busy(url string) bool { return u.current.Load().named.Busy(url) }
-
 // whileArriving makes a call within a limit that starts again as a long answer arrives.
 func whileArriving(ctx context.Context, request *api.Request, limit time.Duration, call func(context.Context, *api.Request) (*api.Reply, error)) (*api.Reply, error) {
 	limited, cancel := context.WithCancel(ctx)

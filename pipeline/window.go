@@ -50,13 +50,6 @@ func (w *window) full() bool {
 	return !w.hasRoom()
 }
 
-// limited reports whether the server's last answer came with a grant.
-func (w *window) limited() bool {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return w.places > 0
-}
-
 // enter waits until a search may be sent, for some time at most. After a nil error the caller must call leave.
 func (w *window) enter(ctx context.Context, token string, hold time.Duration) (place, error) {
 	p := place{window: w, token: token}
@@ -140,10 +133,4 @@ func (t *Transport) windowOf(server string) *window {
 func (t *Transport) Full(replica string) bool {
 	server, _ := splitURL(replica)
 	return t.windowOf(server).full()
-}
-
-// Busy reports whether a log's server limits the searches under an edge's token, as it does while they have lately had to queue.
-func (t *Transport) Busy(replica string) bool {
-	server, _ := splitURL(replica)
-	return t.windowOf(server).limited()
 }

@@ -36,17 +36,6 @@ func TestAWindowHasTheGrantedPlaces(t *testing.T) {
 	}
 }
 
-func TestAServerIsBusyOnlyWhileItsAnswersCarryAGrant(t *testing.T) {
-	w := granted(t, 10)
-	if !w.limited() || w.full() {
-		t.Error("a server with a grant and free places is not busy, or is full")
-	}
-	p, _ := w.enter(t.Context(), edges, longestHold)
-	if p.leave(true, 0); w.limited() {
-		t.Error("it is still busy after an answer with no grant")
-	}
-}
-
 func TestAFullWindowShedsOnlyTheGrantedTokensSearches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := granted(t, 2)

@@ -186,12 +186,9 @@ func (c *call) peers() *rpc.Peers {
 	return &c.readers
 }
 
-// hungAfter is longer than a server that is merely full takes to answer or refuse.
-const hungAfter = 1500 * time.Millisecond
-
 // hungLimits is for the classes that cannot afford to probe a server: an update has one attempt, and each of monitoring's
 // lasts ten seconds. They pass over the servers that reads have found dead, late, or slower than this.
-var hungLimits = [classCount]time.Duration{updateClass: 250 * time.Millisecond, monitorClass: hungAfter}
+var hungLimits = [classCount]time.Duration{updateClass: 250 * time.Millisecond, monitorClass: 1500 * time.Millisecond}
 
 // choose implements rpc.Job.Split.
 func (c *call) choose(_ []int, tried []string) []rpc.Share {
@@ -209,27 +206,9 @@ func (c *call) choose(_ []int, tried []string) []rpc.Share {
 		}
 		tried = append(lagging, tried...) // if no other is left, these go before a server that has just failed this call
 	}
-	tried = append(slices.Clip(tried), c.refusers...)
-	share := c.peers().Choose(tried, tiers...)
-	if c.burdensStandIn(share.Node, tiers) {
-		holders := tiers[:len(tiers)-1]
-		holders[len(holders)-1].Spills = false
-		share = c.peers().Choose(tried, holders...)
-	}
+	share := c.peers().Choose(append(slices.Clip(tried), c.refusers...), tiers...)
 	share.Preferred = false // a server that fails promptly may have tried its peers or saved an update, so every attempt counts
 	return append(c.room.shares[:0], share)
-}
-
-// burdensStandIn reports whether a lookup would go to a busy server that does not hold its label, though a holder still answers.
-// It would then take two servers' time, just when neither has any, and escape the holder's window. It is better left to wait here.
-func (c *call) burdensStandIn(server string, tiers []rpc.Tier) bool {
-	if c.class != lookupClass || c.Busy == nil || len(c.refusers) > 0 {
-		return false
-	}
-	holders := tiers[:len(tiers)-1]
-	answers := func(url string) bool { return !c.readers.Lags(url, hungAfter) }
-	return !slices.ContainsFunc(holders, func(t rpc.Tier) bool { return slices.Contains(t.Nodes, server) }) &&
-		slices.ContainsFunc(holders, func(t rpc.Tier) bool { return slices.ContainsFunc(t.Nodes, answers) }) && c.Busy(server)
 }
 
 // send implements rpc.Job.Call.

@@ -28,8 +28,6 @@ type Options struct {
 	Send func(ctx context.Context, url string, request *api.Request, limit time.Duration) (*api.Reply, error)
 	// Full, if it is set, reports whether a server has as many of the edge's lookups as it has granted, so that another would wait.
 	Full func(url string) bool
-	// Busy, if it is set, reports whether a server has granted the edge a window, and so has no time to spare.
-	Busy func(url string) bool
 	// LeastHedge, if it is set, allows for the time that Send and a healthy server may hold a lookup to fill their packets.
 	LeastHedge time.Duration
 	// Seeds returns the URLs of the servers that are asked while no log is under a lease. One that answers is enough.

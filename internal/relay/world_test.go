@@ -46,7 +46,6 @@ type world struct {
 	refuse   func(url string, request *api.Request) error
 	damaging []string // the URLs of the servers that give damaged closings and comparisons
 	full     []string // the URLs of the servers whose windows are full
-	busy     bool     // every server has granted a window
 	calls    []sent   // all but those for routes
 
 	refuseItems map[string]*api.Error // by URL, the one result of every batch
@@ -65,7 +64,6 @@ func start(t *testing.T) *world {
 		Host: w.Operator.Host, Send: w.send, Seeds: func() []string { return []string{"https://gone", "https://old-0"} }, Logger: slog.New(slog.DiscardHandler),
 		Token: func(context.Context) (string, error) { return "edge's", nil }, Adopt: func(*relay.Cluster) error { return nil },
 		Full: func(url string) bool { return slices.Contains(w.full, url) },
-		Busy: func(string) bool { return w.busy },
 	})
 	if _, err := w.search("alice", phone); !errors.Is(err, relay.ErrNoRoutes) || w.Ready() {
 		t.Fatalf("before it ran, the relay was ready or gave %v", err)
