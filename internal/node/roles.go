@@ -196,7 +196,7 @@ func backendOf(folder *deploy.Folder, router *route.Router) gateway.Backend {
 	return func(ctx context.Context, request *api.Request, pass *token.Pass, out []byte) (api.Reply, error) {
 		var grant query.Grant
 		if pass != nil {
-			grant = query.Grant{Edge: pass.Edge, Label: pass.Label, Owner: pass.Owner, Lookups: pass.Lookups, Key: tokenkey.Use{Revision: folder.Revision(), Key: pass.Signer}}
+			grant = query.Grant{Label: pass.Label, Owner: pass.Owner, Lookups: pass.Lookups, Key: tokenkey.Use{Revision: folder.Revision(), Key: pass.Signer}}
 		}
 		return router.Answer(ctx, request, grant, out)
 	}

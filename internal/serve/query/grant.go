@@ -22,7 +22,6 @@ type Grant struct {
 	Owner   bool // of Label
 	Lookups token.Labels
 	Key     tokenkey.Use
-	Edge    bool // the token is an edge's
 }
 
 // authorise checks a client's grant. Everyone watches over the reserved

@@ -27,8 +27,6 @@ type request struct {
 	items    []item
 	out      []byte // to which a lone item's reply is appended
 
-	routed bool // an edge chose this server, so it has already tried the holders
-
 	// Only a batch uses these.
 	ticket *admission.Ticket
 	bytes  atomic.Int64 // that this server has added to the answer
@@ -179,7 +177,7 @@ func (x *request) place(it *item) placing {
 	case it.obstacle != none:
 	case x.view == nil:
 		it.obstacle = headless
-	case !x.Holds(x.view, &it.Query) && (!x.question.Here && !x.routed || !x.mayBorrow(&it.Query)):
+	case !x.Holds(x.view, &it.Query) && (!x.question.Here || !x.mayBorrow(&it.Query)):
 		if it.Borrows = x.isFirstLookup(it) && x.BorrowsFor != nil && x.BorrowsFor(x.view, &it.Query); !it.Borrows {
 			it.obstacle = notHeld
 		}

@@ -131,7 +131,6 @@ func (r *Router) answer(ctx context.Context, question *protocol.Question, grant 
 	}
 	x := spareRequests.Get().(*request)
 	x.Router, x.question = r, *question
-	x.routed = grant != nil && grant.Edge && !x.isBatch()
 	open, err := x.parse(ctx, grant)
 	for _, i := range open {
 		x.items[i].Round = r.Follower.Leases.NextRound()
