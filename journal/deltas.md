@@ -88,7 +88,7 @@ The limit is on the whole store because partitions fill at the same pace. With a
 
 The later build also has a faster VRF, so the times do not isolate this change. Ten times the labels still wrote 38 times
 the bytes, because the small import is nearly all journal. `BenchmarkImport` goes on from there: each further factor of ten
-added 4 to 5 kB to a label's cost ([the table](../internal/store/README.md#what-it-costs)). That is n log n, and not the straight line that we were after.
+added 4 to 5 kB to a label's cost ([the table](figures-from-the-readmes.md#a-replicas-store)). That is n log n, and not the straight line that we were after.
 Our first test of it allowed half as much again for four times the labels, measured 1.7 times, and now allows twice.
 
 ## Page faults

@@ -72,4 +72,4 @@ compare fairly. The 135 s came from another sender on another day, and the first
 Overlapping writes guess their numbers in the series, and count only if every earlier write landed. Otherwise a
 statement could be acknowledged beyond a gap, where no reader looks. A test has them overtake each other, fail and meet a seal.
 
-[retirement.md](../internal/retire/README.md#measured) has the figures for 110 million devices.
+[retirement.md](figures-from-the-readmes.md#the-registrar) has the figures for 110 million devices.
