@@ -73,6 +73,6 @@ Two of my own mistakes in these tests reached the main branch. The search's app 
 once `Monitor` had shown it the label, so about one seed in 150 failed: the 300 usual seeds had all passed. And a simulated phone's
 first lookup could come before an import was visible, which made it report that import as a change. Neither was a fault of the client.
 
-Outside cases that call `Update` no longer compile. [`cases/replace-update.py`](cases/replace-update.py) rewrites a copy of them.
+Outside cases that call `Update` no longer compile. [`cases/replace_update.py`](cases/replace_update.py) rewrites a copy of them.
 Every rewritten Go program compiles. A case that reads a flagged value must also take it from `RevertedError`, or pass
 `--allow-reverted`, which the script does not do.

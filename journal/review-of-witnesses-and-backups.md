@@ -61,7 +61,7 @@ Emptying every witness lets a closed log grant leases again. That does not short
 The test of a log that did not reserve fails once the leader neither commits `StartReserving` nor reserves. Each simulated operator that now vouches or says `--is-off` has a test beside it that checks the refusal first.
 `TestRollingUpgrade` and the chart's test now have three witnesses, so nothing rolls a log with one witness and vouches. `TestBackupSeeds` checks for erased values only after runs that retain nothing, about a quarter of them, and checks retention in half the seeds.
 
-[The adapted outside cases](cases/backups.patch) change what the operator types, and no verdict. We read them and did not run them again. Those that search a place use `--retain 0`, so they show nothing about the default.
+The adapted outside cases (`cases/backups.patch` in d099c30e, which [`cases/adapt.py`](cases/adapt.py) has since replaced) change what the operator types, and no verdict. We read them and did not run them again. Those that search a place use `--retain 0`, so they show nothing about the default.
 
 ## Not tried
 
