@@ -70,3 +70,5 @@ Those logs are young, so this shows no harm, and cannot show the gain.
 2. The sure share is too small for this log. It made about 100 proofs a second on each replica, or 1,500 in all. A run at half the lookups needed 7,700 a second to reach 154 calls.
 3. Syncs can still take all the memory that monitoring may use, though no backlog of begun ones should now build up.
 4. A peer's part goes on after its caller has stopped waiting.
+
+[A later entry](monitoring-passes-a-gate.md) found the rest of the cause, and [timed this change](monitoring-passes-a-gate.md#long-requests-still-keep-their-place) on real processes.
