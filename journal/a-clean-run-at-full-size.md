@@ -175,3 +175,8 @@ The move held the default pace of 40,000 labels a second from start to end, thro
 - The leases lasted 30 s, and the sequencers had 12 more cores than in run 2. We saw no stall that was long enough to need the longer leases.
 - Generators closed 127,993 sleepers for each other, and did 52,423 steps twice. Without that, the slowest generator would have set the wave's time again.
 - Later commits changed the scheduler's treatment of long batches and the voters' stores. Neither has run at this size.
+
+## The question for run 5
+
+Since run 4 the scheduler has changed twice, monitoring passes a gate, and edges hedge and spill differently. The gate slowed two small waves by a second each, and it takes a cold disk for load.
+Is the story still clean with the code of 0.7.0, on the same `268.toml`, and does the wave still close in 120 s? Only the full size has a wave that waits for disks.
