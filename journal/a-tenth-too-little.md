@@ -76,4 +76,6 @@ The drill has two edges and not eight, no move, no dead server, idle voters, and
 | 4. A search that was passed on waits for less than its caller does. | Not built. It is small and ends the retries of step 4, but we had no run to judge it by. |
 | 5. A third holder. | Not built. No label would be left with one, for half as much memory again in records. |
 
+[Options 1 and 2 have since been measured](the-drill-on-the-workers.md#a-lost-lookup-server) with a dead server, and neither was kept.
+
 First the overload drill needs a trigger that kills one lookup server in a move, with several edges. Until then, judge a cluster's reserve by what its servers answer when full, and not by their machines' idle time.
