@@ -68,6 +68,52 @@ With one of seven generators killed under load, the others' reports and the faul
 
 No rehearsal ran 300 servers. The most were 160.
 
+## The run: 500 machines carry the load, and miss the tail
+
+    deploy/fleet/run.sh --faults 3m30s:old-leader:20s,5m30s:twentieth:40s --stragglers 90s deploy/fleet/five-hundred.toml $I data results \
+        move --move-to 10 --move-rate 10000 --warm 90s --calm 30s --monitor-turn 60s --sync-shards 6 --check-share 0.01 --stall-limit 2m --seed 104001000
+
+No more than 500 machines could be had. Half the load on 500 of one core would only have repeated the rehearsal, so we took two cores each and the whole load. 325 were servers, with seven lookup cells of 32, and 175 were generators.
+Every node ran 09320ac9, unpatched. The build took 183 s, the devices and the caches 106 s, and the whole 386 core-hours. It ran once, and ended by itself.
+
+**There was no violation in 93 million lookups, or in the final check of 1.4 million labels. The p99 of 60 ms was missed by far, and the run was not clean.** A bare TLS exchange between the same machines had a median of 3.5 ms and a p99 of 33.
+
+| | Lookups missed | Their p99, ms | Updates missed |
+| --- | ---: | ---: | ---: |
+| The whole run | 528,480 of 93.2 million, or 0.57% | 901 | 852 of 1.4 million |
+| Outside faults and generators' stalls | 101,624 of 63.3 million, or 0.16% | 131 | 1 |
+| The old leader's death, which stopped writes for 2.2 s | 4,114 | 463 | 0 |
+| The loss of 16 machines | 344,193, or nearly 3% while they were away | 1,008 | 846 |
+
+The median was 10 ms. The move held its 10,000 labels a second. Every call of `Monitor` finished, with a p99 of 13 s, and one of 50 s for those that ended just after the lost machines' return.
+
+### What we had feared, and what happened
+
+We had feared the costs that grow with the whole, and none of them was the limit. The old leader's machine was 0.9 busy of two cores, with 635 open files. Following the top took 9% of a lookup replica's process.
+
+**The limit is that a range's holders fail together.** Each cell cuts the partitions alike, so a label's seven holders have the same labels, and each has warm trails for only its own seventh of them.
+The servers that missed most were always such a set: replicas 17, 49, 81, 113, 145, 177 and 209 at one time, and 14, 46, 78, 110 and 206 at another. Meanwhile the tier as a whole was a third idle.
+
+- The twentieth took two of one range's seven. Each of the five others then had two fifths more lookups, all with cold trails. Those five refused lookups and updates for over a minute.
+- With no fault, one machine that its host starves does the same. We infer that, since the report has no time withheld for single machines in those seconds. Reading trails took 23% of one such server's process, against 9% in a calm one.
+- Edges then hedge to the other holders, whose trails for that label are cold too, so the cure feeds the disease.
+
+Cells that each cut the partitions differently would spread a lost replica's load over dozens of others, as lookup servers' random shares do. A second holder could also keep the trails, since the caches were only 38% full. We had no time to try either.
+
+**Generators were the other half of the tail.** They lagged by over 100 ms in 6.5% of their seconds, and twelve of the 175 had over half of those. They never sent 79,082 lookups. On average they were only two fifths busy.
+
+### Where the time went
+
+| Phase | Took | Limit, and how it is counted | Half, 90% and the last | Computing, sending, disk, stolen, idle | What they waited for | Why the last were last |
+| --- | --- | --- | --- | --- | --- | --- |
+| A lookup | 10.4 ms typically, and 131 for the slowest 1% outside stalls and faults | 3.5 and 33 ms: the bare exchange | Not kept for each generator | In the move, old lookup cells 23, 31, 0, 15, 31%. New ones 16, 20, 0, 13, 52%. | A turn in a full server. 15% of searches called another server. | One range of holders at a time, and slower generators |
+| An update | 1.1 s typically, and 3.3 for the slowest 1% | 0.5 and 1.7 s: the epoch's end | | Old sequencers 12, 24, 0, 9, 55% | The spacing of submits, the epoch and its head | The full range, in the loss of a twentieth |
+| A tenth of the move | About 400 s | 400 s at the pace that we chose | One fence, so no tail | Old voters 6, 12, 0, 17, 66% | The pace | |
+| The check of 1.4 million labels | 17.6 s | 0.5 s: 130 µs each on 350 cores | 11.0, 12.8 and 17.6 s | Not sampled | | One slower generator |
+
+A lookup cost the old log's cells 1.2 ms of a core, where [14 large mirrors](where-the-time-goes.md) take 0.23 and the floor is 0.03. Over half of that is the kernel and the tunnel, since an edge sends each server five lookups a second and none shares a packet.
+So many small machines are the dearest way to carry this load: 289 busy cores at a quarter of the pace, against 126.
+
 ## What is left
 
 - A node's listener works through handshakes that their callers have given up, so a starved one need never recover.
