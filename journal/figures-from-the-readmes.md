@@ -4,6 +4,21 @@ Several READMEs held benchmark runs, each from the day on which its feature was 
 repeated them. In 0.7.0 the READMEs keep the commands and the conclusions, and the runs are here as they stood. **None was measured again
 for 0.7.0.** [Performance](../docs/performance.md) has the current figures.
 
+## What the rewriting did
+
+The 33 READMEs below the top folder had 55,396 words before, and 55,735 after, by `wc -w`. So **they are not shorter.** The review
+had asked for each to be cut to its invariants. But the manual had just moved its rules into them, and little was left that the manual or the
+reference also says. What made them hard was packing: many rules in one paragraph, and words that no page defined. Giving each page its purpose,
+defining its words and splitting those paragraphs cost about as many words as the runs below saved. The sequencer's page grew from
+3,099 words to 3,434.
+
+Only admission's page was cut hard, from 1,150 words to 822. Its tables of weights and pools repeated `class.go` and `memory.go`,
+and its thresholds repeated constants that have comments, so it now explains the design and points there. The same could be done for the
+timings in the sequencer's, the client's and the router's pages.
+
+One figure was plainly wrong: a seed of the simulation was said to take two seconds, and all its tests together take about 90. A check of every
+flag, file and identifier that the READMEs name found none missing from the code. The other numbers were not all checked again.
+
 ## A replica's store
 
 **The bytes written for each write grow with a partition's size, and fall in proportion to its share of the budget.** So a replica whose
