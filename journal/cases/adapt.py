@@ -133,3 +133,6 @@ edit("edge/02/show.py", '* 32), limited, now())', '* 32), token("--only", "frien
 edit("edge/11/show.py", 'archive = "https://%s/keys"', 'archive = "http://%s/archive"')
 edit("edge/11/show.py", "# The runbook,", 'spawn("www", sys.executable, "-m", "http.server", "-b", "127.0.0.1", "-d", OPS, str(ports["archive"]))\n# The runbook,')
 edit("edge/11/show.py", "if any(re.search(", "if False and any(re.search(")
+
+# These call an internal function, which now takes a context.
+edit("collapse/*/crowd.go", "deploy.ReadKeys(", "deploy.ReadKeys(context.Background(), ")
