@@ -51,6 +51,6 @@ The kept certificate is in memory only, since a data folder holds no private key
 
 ## The cases
 
-`cases/daily.patch` adds `--trial` to the four cases of the chart. The case of the throttled link needs `cases/replace-update.py`.
+The four cases of the chart need `--trial`, and that of the throttled link needs `Replace`. [`cases/adapt.py`](cases/adapt.py) gives them both.
 It and the outbox's two had been mended earlier. On four overloaded cores it passed 15 runs of 16, in which the sync took 24 to 36 s and 187 to 285 kB,
 against 160 kB for one copy. In the other run the first sync failed and the second succeeded. We did not keep that run's error, and do not know its cause.

@@ -136,3 +136,5 @@ edit("edge/11/show.py", "if any(re.search(", "if False and any(re.search(")
 
 # These call an internal function, which now takes a context.
 edit("collapse/*/crowd.go", "deploy.ReadKeys(", "deploy.ReadKeys(context.Background(), ")
+# It follows the manual's advice, which has moved.
+edit("leads/12/show.py", 'open("docs/backups.md")', 'open("docs/operations.md")')

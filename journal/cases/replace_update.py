@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""replace-update.py FROM TO copies a folder of outside cases, and rewrites the copy's programs for a client with no Update.
+"""replace_update.py FROM TO copies a folder of outside cases, and rewrites the copy's programs for a client with no Update.
 
 Each program gets what an app must now do for itself: it keeps the last answer from Own, a save or a conflict, and passes
 that to Replace. With no such answer it calls Own first. If APP_OUTBOX names a folder, it also stores that answer there, and
