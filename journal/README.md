@@ -33,7 +33,7 @@ The entries use [the manual's terms](../docs/architecture.md#glossary), and a fe
 | The story | One run through the move, the seal and the wave, under load |
 | The fleet, a drill | The load and fault tester `keyferry-fleet`; one of its scenarios |
 | The present, the past | The data that a lookup reads; the earlier trees and versions that monitoring reads |
-| The gate | A server's admission control, before workers replaced it |
+| The gate | A server's admission control, before workers replaced it. In the latest entries it is the bound on monitoring. |
 | Re-cut, fill, trail | Resharding; a recovery's copying into the new log; the record of erasures. In later entries a trail is a key's cached path below the top of the tree. |
 
 ## Decisions that stand
@@ -133,6 +133,8 @@ Where a later entry changed part of a decision, the row says so.
 | [Any lookup server answers any search](any-lookup-server-answers-any-search.md) | Who answers while both of a label's holders are slow? |
 | [The edge's own cost, and the generator's](a-cheaper-edge.md) | Where does an edge's time go, and what did not pay? |
 | [Lookup cells](lookup-cells.md) | How does a read tier work with no mirror? |
+| [Filling the trails](filling-the-trails.md) | Why does a lookup cell fetch trails that nobody has asked for? |
+| [Hot ranges in lookup cells](hot-ranges-in-lookup-cells.md) | Why was one range hot, and how are the most popular labels spread? |
 
 ### Networks and regions
 
@@ -166,6 +168,7 @@ Where a later entry changed part of a decision, the row says so.
 | [Workers replace the gate](workers-replace-the-gate.md) | What does one fair queue on measured time gain, and which strikes still fail? |
 | [Windows: an excess waits at its edge](windows.md) | How does a server tell an edge how much to send? |
 | [Long requests keep their place](long-requests-keep-their-place.md) | Why did monitoring finish almost nothing? |
+| [Monitoring passes a gate](monitoring-passes-a-gate.md) | Why did monitoring collapse in a grown log, and what does its bound cost? |
 
 ### The move and the seal
 
@@ -306,6 +309,14 @@ Where a later entry changed part of a decision, the row says so.
 | [Gauging the overload drill by saturation](gauging-by-saturation.md) | How does the overload drill find a server's capacity? |
 | [A starved generator](a-starved-generator.md) | What should a generator do when its host takes its processors? |
 
+### The manual
+
+| Entry | The question |
+| --- | --- |
+| [Rewriting the concepts](rewriting-the-concepts.md) | What was cut from the concepts, the security page and the page for apps, and which words were chosen? |
+| [The operators' manual](the-operators-manual.md) | How did nine pages become four? |
+| [A specification and a generated reference](a-specification-and-a-reference.md) | How do both stay true as the code changes? |
+
 ## Decisions that were replaced
 
 These entries are mainly about code that has gone. They remain as a record of what was tried, and what it cost.
@@ -363,6 +374,12 @@ These are runs, and what they showed about the design of their day. The more rec
 | [One core](one-core.md) | Where does a lookup's time go? |
 | [The baseline](baseline.md) | Against which commit and figures is speed compared? |
 | [Where the time goes](where-the-time-goes.md) | At full size, do the machines compute, send or wait, and which are last? |
+| [The figures of 0.7.0](figures-of-0.7.0.md) | What did the round gain, timed alternately? |
+| [A run on a thousand machines](a-run-on-a-thousand-machines.md) | What did the 500 that could be had show? |
+| [A hundred small machines](a-hundred-small-machines.md) | What does a lookup cost on one core behind a real network? |
+| [The overload drill on the workers](the-drill-on-the-workers.md) | Which strikes fail, and what did not mend a lost server? |
+| [Figures from the READMEs](figures-from-the-readmes.md) | What did single packages measure? |
+| [The figures of 0.6.0](figures-of-0.6.0.md) | What did that release gain over 0.5.0, and how did regions do? |
 | [An eighth of the grown log, with trails](an-eighth-with-trails.md) | What stops 25,000 lookups a second from a grown log? |
 | [The mirror against trails, across machines](mirror-against-trails.md) | Which read tier is cheaper, and where does each win? |
 | [What a moved label costs](what-a-moved-label-costs.md) | Where does a moved label's time go? |
@@ -415,6 +432,13 @@ All the reviewers and testers were models.
 | [Trying the last fixes on real processes](trying-the-last-fixes-on-real-processes.md) | Do five fixes of safety hold outside the simulation? |
 | [Reviewing handovers, hedges and shedding](reviewing-handovers-hedges-and-shedding.md) | Can handovers flap, or a hedged update be saved twice? |
 | [The review of the fence and its writes](the-review-of-the-fence-and-its-writes.md) | Do the changes to the fence and to bulk writes hold? |
+| [The last checks of 0.7.0](the-last-checks-of-0.7.0.md) | What ran on which commit, and which targets, promises and tests changed? |
+| [The promises of 0.7.0](promises-of-0.7.0.md) | Does a record of real clients under faults break any promise? |
+| [The outside cases on 0.7.0](the-outside-cases-on-0.7.0.md) | Do the testers' bugs stay fixed? |
+| [A review of borrowed ladders](review-of-borrowed-ladders.md) | Can a replica that borrows a popular label give a wrong answer? |
+| [A review of the servers' last changes](review-of-the-last-changes.md) | Are the spaced reads, the gate and the hedges safe? |
+| [A review of the last changes before 0.7.0](a-review-of-the-last-changes.md) | Do `--is-off`, the filled trails and the adapted cases hold? |
+| [A stranger follows the manual](a-stranger-follows-the-manual.md) | Can a newcomer deploy, move and recover from it? |
 | [Reviewing reseeds, lookup cells and the brake](reviewing-reseeds-lookup-cells-and-the-brake.md) | Can a reseed fork a log, or an override be forged? |
 | [A stranger reads the status page](a-stranger-reads-the-status-page.md) | Can a newcomer name each fault from the page? |
 | [Reviewing the keepers and the first holder](reviewing-the-keepers-and-the-first-holder.md) | Can the cheaper misses give a wrong path? |

@@ -180,3 +180,27 @@ The move held the default pace of 40,000 labels a second from start to end, thro
 
 Since run 4 the scheduler has changed twice, monitoring passes a gate, and edges hedge and spill differently. The gate slowed two small waves by a second each, and it takes a cold disk for load.
 Is the story still clean with the code of 0.7.0, on the same `268.toml`, and does the wave still close in 120 s? Only the full size has a wave that waits for disks.
+
+## Run 5: clean again
+
+    deploy/fleet/run.sh --faults story deploy/fleet/268.toml $I data results wave --calm 60s --seed 100405127
+
+Every node and generator ran 874ae8a1, unpatched. Only tests and documents changed between that and the release. It ended by itself after 35 minutes and 323 core-hours.
+**It was clean, once each generator's stalled seconds are left out, and the wave closed in 86 s.** [The manual](../docs/performance.md#the-full-size) has it beside each target.
+
+| | Run 4 | Run 5 |
+| --- | ---: | ---: |
+| Lookups missed outside stalls and faults | 0 of 213 million | 0 of 211 million |
+| Lookups missed in all; those that were sent | 185,891; 408 | 115,979; 4,919 |
+| Updates missed in all | 0 | 243, none of which was sent |
+| Generators' stalled seconds | 974 | 457, of which one generator had 242 |
+| Lookups' p99 without stalls and with them, ms | 69; 295 | 61; 103 |
+| Head age p99, s | 2.0 | 1.4 |
+| Busy cores in the move | 126 | 115 |
+| The wave, s | 116.6 | 85.9 |
+| Servers' time for a sleeper, ms; its bytes, kB | 3.4; 98 | 2.9; 93 |
+
+Every miss fell in a stalled second of its own generator. The old leader's kill overlapped one such stall, and the other three faults cost nothing.
+
+We had feared that the gate would narrow while the disks were cold. **The wave's start was faster instead:** it reached 29,000 sleepers a second after about 20 s, where run 4 closed 7,000 a second for 35 s and refused closings for memory.
+The gate may explain that, since it keeps closings from piling up. But these were other machines, on which everything cost about a tenth less, so we cannot say what the gate gains by itself.

@@ -1,28 +1,35 @@
 # The round of growth
 
-This round began at 0.6.1 (a4ed8516), leads to 0.7.0, and has four parts. **Three are done.** A part that CI refuses counts too.
+This round began at 0.6.1 (a4ed8516), leads to 0.7.0, and has four parts. **All four are done.** A part that CI refuses counts too.
 
 | Part | Plan | State |
 | --- | --- | --- |
 | 1 | Every known loss and wrong answer, a shorter CI, the early tidying, the scale model, and the first steps of the clean run | Done, but for what is listed below |
 | 2 | The clean run at full size, early. The request path, and trails on replicas. Begin the wave, and keys. | Done, but **neither of two runs was clean** |
 | 3 | The grown log, and the story on fewer cores. Finish keys and daily use. | Done, with **one clean run on 268 cores**. Neither fewer cores nor the grown log's load was reached. |
-| 4 | A thousand machines, the manual and the last checks | |
+| 4 | A thousand machines, the manual and the last checks | Done, with a second clean run and a wave of 86 s. **500 machines carried the load, and missed the tail's target.** |
 
-## Start the next part here
+## Start the next round here
 
-[Run 4](a-clean-run-at-full-size.md#run-4-clean) was clean outside its generators' stalls, with a move of 17.6 minutes and a wave of 117 s. [Where the time goes](where-the-time-goes.md#what-stands-in-the-way) lists what keeps it from 128 cores.
+[The last checks](the-last-checks-of-0.7.0.md) list each missed target, weaker promise and changed test, and [the known issues](../docs/known-issues.md) the open bugs. No loss or wrong answer is known. The next commit that changes a program should call itself 0.7.1-dev.
 
-1. **A thousand machines.** Nothing has run on more than 91. Lookup servers of one core cannot hold a mirror, so that run needs [lookup cells](lookup-cells.md), which [fell short at a quarter of the size](mirror-against-trails.md). Rehearse first.
-2. **Monitoring in a grown log** finishes almost no call, and [the fix that we tried](an-eighth-with-trails.md#a-fourth-run) did not help. Time that change against its parent, and remove it if it gains nothing.
-3. **The last checks.** The outside cases have not run whole in this round. Those that retire a log now need `--override`. The overload drill has had no whole run either, and both need a quiet machine.
-4. **The manual** has grown, and its rewriting has not begun. Named operators have not been begun either.
+1. **Overload.** [Most strikes of the drill fail](the-drill-on-the-workers.md), and a released backlog recovers more slowly than in 0.6.1. The drill needs 50 minutes of a quiet machine.
+2. **A slow or lost server costs more than its share,** both [among mirrors](a-tenth-too-little.md) and [in lookup cells](a-run-on-a-thousand-machines.md#what-we-had-feared-and-what-happened). That keeps a third of the read tier idle.
+3. **The grown log** has not run since monitoring got [its gate](monitoring-passes-a-gate.md), and the gate takes any slowness for load.
+4. **Fewer cores.** [Where the time goes](where-the-time-goes.md#what-stands-in-the-way) lists what keeps the story from 128.
+5. **Named operators,** and an erasure that costs only what it erases, are not begun.
 
-A run at full size takes 42 minutes and 370 core-hours, if the move keeps its pace. Four of the build's nine minutes were idle in run 3.
+A run at full size takes 35 to 42 minutes and 320 to 370 core-hours. Its command is in [the manual](../docs/performance.md#the-full-size). `cases/adapt.py` makes a copy of the outside cases that runs on this release.
+Fresh seeds were taken from 100,000,000 up, so start the next at 110,000,000.
 
-    deploy/fleet/run.sh --faults story deploy/fleet/268.toml $I data results wave --calm 60s --seed FRESH
+## What the fourth part changed
 
-Fresh seeds were taken from 90,000,000 up, so start the next at 100,000,000.
+| Area | Gain | Open |
+| --- | --- | --- |
+| [Filled caches](filling-the-trails.md), and [popular labels](hot-ranges-in-lookup-cells.md) | On [a hundred small machines](a-hundred-small-machines.md), lookup cells took 17 cores in place of 28, though on quieter hosts. | No change was timed alone there. A range's holders still fill up together. |
+| [Monitoring's gate](monitoring-passes-a-gate.md) | An overloaded small grown log finishes 60 to 80 calls a second, where it fell to one. | No call is cheaper. |
+| [The manual](the-operators-manual.md) | About 19,000 words in place of 46,000, beside [a specification and a generated reference](a-specification-and-a-reference.md) | Some 10,000 words only moved to the packages' READMEs, which have 56,000. Several private words remain in the code. |
+| [Packages](the-last-checks-of-0.7.0.md#the-packages) | One command builds a release. | CI takes 28 to 37 minutes, for a goal of 22. |
 
 ## What the third part changed
 

@@ -68,3 +68,18 @@ Waits for single requests are now about twice their limits. The cost is not: the
 | The idle time cannot be taken away. | With a fifth idle, [the loss of one server in seven](a-tenth-too-little.md) cost a third of the lookups. | No passing on of searches while time is short |
 | A moved label takes 730 µs of voters and sequencers, beyond their use before the move. | [Its parts](what-a-moved-label-costs.md) | Not found |
 | The wave's first 35 s are slow, and a sleeper takes 3.4 ms. | Old servers read 58 GB from disk in that time. | Reading history before the seal, and two requests for a sleeper in place of four |
+
+## 874ae8a1 on 268 cores
+
+This is [run 5](a-clean-run-at-full-size.md#run-5-clean-again), with the gate for monitoring. The limits are counted as above, and the shares are over each whole phase. [The run on 500 machines](a-run-on-a-thousand-machines.md#where-the-time-went) has its own table.
+
+| Phase | Took | Limit | Half, 90% and the last | Computing, sending, disk, stolen, idle | What they waited for | Why the last were last |
+| --- | --- | --- | --- | --- | --- | --- |
+| The move | 1,054 s | 100 s by processors, and 1,030 by the default pace | One fence, so no tail | Voters 25, 21, 1, 6, 48%. Old sequencers 16, 18, 0, 6, 60%. | The default pace | |
+| The proof of the final head | 12.5 s | 1 s | 7.1, 8.0 and 12.5 s | Not measured apart | Old servers read 3.8 GB/s of history meanwhile. | The one generator that had half of all stalls |
+| The wave | 85.9 s | 6 s on the servers, and about 35 for the phones' own checks at 2.9 ms | 82.9, 84.4 and 85.9 s | Old lookup servers 39, 20, 2, 9, 29%. New ones 49, 20, 0, 6, 25%. | Cold history for about 20 s. Then 30,000 closed a second, and we did not find what held them to that. | No tail |
+| A lookup | 8.0 ms typically, and 61 for the slowest 1% | 2.9 and 40 ms: the bare exchange | By generator, the p99 with stalls was about 50, 150 and 1,262 ms. | In the move, old lookup servers 29, 21, 0, 11, 38%. New ones 20, 16, 1, 12, 52%. | The network, and the edge's spacing of packets | Slower generators |
+| An update | 0.91 s typically, and 2.1 for the slowest 1% | 0.5 and 1.7 s | | As above | The epoch's end and its head | One that met its label at the fence had a p99 of 3.5 s. |
+| The check of all labels | 263 s | 20 s | 234, 240 and 263 s | Not sampled | Not traced | That same generator |
+
+The move keeps 115 cores busy: 56 in the old log's lookup servers, 25 in the new one's, 28 in voters and 6 in sequencers. The gaps above stand, but for the wave's slow start, which is now shorter.
