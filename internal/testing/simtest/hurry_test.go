@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -27,7 +28,8 @@ func TestHurriedLabelSeeds(t *testing.T) {
 }
 
 // delayMovers makes half of the movers' writes late by up to some time, and counts their scans of one rank.
-// From their first scan of frozen labels until the first of those, the other half is late too, or the move could end before any update waits.
+// From their first scan of frozen labels until the first of those, the other half is late too, and no tombstone arrives.
+// Otherwise the move could end while a fault keeps every phone waiting, before any update has met a frozen label.
 func (c *cluster) delayMovers(most time.Duration) (hurried *int) {
 	hurried = new(int)
 	frozen := false
@@ -39,6 +41,8 @@ func (c *cluster) delayMovers(most time.Duration) (hurried *int) {
 			*hurried++
 		case m.Method == protocol.Frozen.Name:
 			frozen = frozen || !scan.Ahead
+		case m.Method == protocol.Put.Name && frozen && *hurried == 0 && strings.HasPrefix(m.To.Name, "old-"):
+			return time.Hour
 		case m.Method == protocol.Put.Name && c.Chance(0.5):
 			return c.Between(0, most)
 		case m.Method == protocol.Put.Name && frozen && *hurried == 0:
