@@ -78,6 +78,7 @@ func (c *cluster) raceHurriedLabels() {
 	c.Operator.Host.Go(func() { c.persist(func() error { return c.operator.Start(ctx, "old", operator.Pace{}) }) })
 	c.Sleep(c.Between(10*time.Second, 20*time.Second))
 	nemesis.stop()
+	c.eventually(3*time.Minute, "a label moves out of turn", func() bool { return *hurried > 0 })
 	c.migrate("old", operator.Pace{})
 	c.eventually(time.Minute, "each private label has moved and is erased", func() bool { return erased == len(private) })
 	load.stop()
