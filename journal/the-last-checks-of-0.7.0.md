@@ -68,7 +68,7 @@ New tests, and edits that only follow a renamed call or message, are left out.
 | The old gate's tests gave way to the workers'. Four were loosened, and restored. | dee2ce02, e3a7dff0, f4cee5c6 |
 | The overload drill has a new gauge of capacity. | 0a9fc8a5, 1dc379a5 |
 | Tests of a move have a mover that reports. | e9013fbc, 47580155 |
-| A fault or its timing changed. The test of a failed cell has a milder fault, and is still expected to fail. | 37fa325e, aa7c94ef, d171607e, 871077f8, 8402223e, f81f5028, 750c4ecd, a93e42dc |
+| A fault or its timing changed. The test of a failed cell has a milder fault, and is still expected to fail. | 37fa325e, aa7c94ef, d171607e, 534b6646, 871077f8, 8402223e, f81f5028, 750c4ecd, a93e42dc |
 | The drill's generators share their sleepers, and may leave syncs to a few shards. The full size has leases of 30 s in place of 6. | [The wave](the-limit-of-the-wave.md), e809b6f5 |
 | The status page's test lost two figures that the page no longer computes. A check of the pin was moved, and then restored. | b2990e41, 3e5b7f0b, 250d2abd |
 | A rule of the search for dishonest logs was wrong. | efe05286 |

@@ -65,3 +65,8 @@ Writes that draw no delay are now late too, until a label has been hurried. Seed
 
 A second reader, a model, traced the old test and found that no update had met a frozen label, so the system owed no hurry. It did not find why no update was judged at those three heads.
 The new test catches a mover that hurries nothing. It passed with a replica that writes to frozen labels, which we think the sequencers' own fence refuses. So it has not been shown to catch a lost update since the change.
+
+**That change did not reach the cause, and seed 212 failed again on 024af3c8.** A trace of each update showed why. The old log's only lookup server went down at 13 s, with all eight phones' updates under way, and each phone then waited out its ten seconds.
+The move needed nine. So no length of delay was enough, and the movers' tombstones are now lost until a label has moved out of turn. Seeds 0 to 299 pass.
+
+Another second reader agreed with that trace, and found that late tombstones still race. It also found that a replica which hurries nothing now hung the test, so the wait has a limit, at which that replica fails.
