@@ -63,7 +63,7 @@ This ran after `bench all` above. Only one run of 0.6.1 and two of 2d2a73ac gave
 
 The edge's own time is about 0.8 and 1.0 of what it was, which **misses** the target of 0.6.
 
-**The bench itself often fails.** On four cores it failed in two of six further runs, once on 1075300d and once on 874ae8a1. Both errors were in the way `straight to the server`: the lookup server closed or reset a connection.
+**The bench itself often fails.** On four cores it failed in two of six further runs, once on 1075300d and once on 874ae8a1. Both errors were in the way `straight to the server`: the lookup server closed or reset a connection. We have not found why. A server closes a connection whose handshake has waited 300 ms, and the bench has 64 callers who never retry, but that is only a guess.
 
 ## Does the gate for monitoring make a strike worse?
 
@@ -87,3 +87,77 @@ These runs do not show that the gate makes a strike worse, but three of each can
 In the worst run of `owners` with the gate, 4,424 of the surge's calls were missed. The other five runs missed 31 at most. The gauge chooses new shares in each run, which may explain that spread.
 
 A first attempt gave no verdict. We allowed each run 135 s, but the set-up took 55 to 80 s of that, and a strike in the move needs about 220 s in all.
+
+## The targets for one core
+
+These compare a4ed8516 with c83ddcfb. No run had a violation or a miss. The host was short of processors in the third run of 0.6.1, which gave its highest figure for a lookup and for a moved label.
+
+One kept cluster had ten cores. We started a move with `keyferry migrate start --percent 50 --rate 5000`, and waited 14 s before the lookups. We then did the same with `--percent 100`, and waited 10 s before the syncs.
+We did not read back how far the move had come.
+
+    keyferry-fleet drill steady --dir c --scale 0.0005 --heads 473040 --cells 1 --replicas 1 --lookup-servers 2 --seed 108000004 \
+        --calm 6s --updates 0 --monitors 0 --syncs 0 --lookups 1
+
+That is the idle run, whose time is subtracted from the servers'. The others had `--lookups 6000`, `--lookups 3000 --scatter`, or `--syncs 6`. The moved labels had eight other cores, and their figure includes what the idle cluster uses.
+
+    keyferry-fleet drill move --scale 0.0025 --heads 47304 --replicas 1 --lookup-servers 8 --cores 1 --move-rate 3000 \
+        --lookups 20 --updates 20 --monitors 0 --syncs 0 --calm 1s --warm 0s --check-share 0.01 --seed 108000005
+
+| Time for | 0.6.1 | c83ddcfb | Ratio | Target |
+| --- | ---: | ---: | ---: | --- |
+| A piped lookup half way through a move, µs | 226 (219–244) | 146 (115–149) | 0.64 | 0.5: **missed** |
+| The edge's own part of it, µs | 148 (133–179) | 97.1 (80.4–100) | 0.66 | 0.6: **missed** |
+| A lookup over plain HTTPS then, µs | 395 (369–482) | 303 (251–346) | 0.77 | 0.6: **missed** |
+| A sync of 500 after the move, ms | 97.8 (89.4–108) | 83.1 (73.4–85.9) | 0.85 | 0.5: **missed** |
+| A moved label, all roles, µs | 1,887 (1,678–1,934) | 1,612 (1,596–1,614) | 0.85 | 0.5: **missed** |
+
+We took no profiles, so these runs do not name the bottlenecks.
+
+## Three regions: not compared
+
+    keyferry-fleet drill regions --seed 108000003 --json
+
+This ran beside the drills above, on 14 cores. **We allowed it 180 s, which was too little, so no run printed its report.** Whether 0.7.0 is worse across regions is still open.
+All six runs did reach the end of their load, and the independent check found no violation in any. All 2,000 sleepers closed in each run of c83ddcfb.
+
+## Against the first working version
+
+These compare [849fa0d](baseline.md) with c83ddcfb. The bench ran on six cores, and the drill beside it on the other 26. No drill had a violation or a miss. Both directories are smaller than the baseline's, to save time.
+
+    keyferry-fleet drill move --scale 0.004 --lookups 2000 --updates 30 --syncs 0.2 --seed 108000002
+    keyferry-fleet bench all --labels 100000 --requests 6000 --seed 108000001
+
+The rates are the same, but the work is not:
+
+- 849fa0d's generator has no daily monitoring, so c83ddcfb ran with `--monitors 0`.
+- 849fa0d sends each lookup straight to a voting replica. Today's cluster has three lookup servers as well, and its lookups pass an edge, whose 0.32 of a core is not in the servers' time.
+- Today's phones ask for the short form and the compact encoding, and 849fa0d's drill uses neither.
+- 849fa0d's phones remember which labels have moved. Half of today's lookups come from a phone that has never seen the label.
+
+| The drill | 849fa0d | c83ddcfb | Ratio |
+| --- | ---: | ---: | ---: |
+| Servers' time in all, s | 303 (297–329) | 245 (238–258) | 0.81 |
+| Bytes for a lookup | 10,955 (10,913–10,986) | 2,709 (2,696–2,710) | 0.25 |
+| Lookup p50, ms | 1.79 (1.71–1.81) | 4.48 (4.35–4.80) | 2.50 |
+| Lookup p99, ms | 9.9 (8.7–11.8) | 14.7 (14.3–15.0) | 1.48 |
+| Update p99, ms | 1,868 (1,851–2,294) | 1,786 (1,737–1,802) | 0.96 |
+| The same for one that met its label mid-move | 3,015 (2,294–3,899) | 2,753 (1,753–2,818) | 0.91 |
+| Sync p99, ms | 260 (250–401) | 180 (170–205) | 0.69 |
+| The move, at its limited rate, s | 47.3 (47.3–48.1) | 46.5 (46.5–47.1) | 0.98 |
+| Disk, MB | 1,933 (1,933–1,933) | 2,038 (2,035–2,039) | 1.05 |
+
+| Servers' time in the bench, µs | 849fa0d | c83ddcfb | Ratio |
+| --- | ---: | ---: | ---: |
+| A lookup of 1 version | 64.3 (53.3–72.7) | 84.1 (81.7–104) | 1.31 |
+| A bare reply of that length | 45.8 (37.4–57.9) | 21.8 (20.7–26.7) | 0.48 |
+| A lookup of 16 versions | 138 (132–143) | 94.5 (93.2–107) | 0.69 |
+| A lookup of 1,000 versions | 252 (225–262) | 147 (143–172) | 0.58 |
+| An absent label | 237 (231–298) | 271 (266–288) | 1.14 |
+| A sync of 500 | 123,519 (99,857–126,702) | 63,060 (62,392–71,466) | 0.51 |
+| Monitoring after two weeks | 5,456 (4,810–5,936) | 1,141 (1,109–1,447) | 0.21 |
+| Consistency from a bare head | 390 (390–470) | 102 (85.3–121) | 0.26 |
+| An update | 980 (882–1,142) | 989 (943–990) | 1.01 |
+| An import | 424 (398–454) | 223 (221–239) | 0.53 |
+
+**A lookup of one version costs the server more than it did in the first version,** for a reply of 3.5 kB in place of 6.8. The bare handler runs on each commit's own HTTP stack, so the two floors differ.
+A sync's reply fell from 3.1 MB to 0.54. The client's time for an update rose from 1.3 ms to 2.9.
