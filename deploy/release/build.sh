@@ -22,7 +22,7 @@ export SOURCE_DATE_EPOCH
 
 # archive PLATFORM FOLDER
 archive() {
-	CGO_ENABLED=0 GOEXPERIMENT=simd GOOS=${1%/*} GOARCH=${1#*/} go build -tags release -trimpath -o "$2/" ./cmd/keyferry
+	CGO_ENABLED=0 GOEXPERIMENT=simd GOOS=${1%/*} GOARCH=${1#*/} go build -tags release -trimpath -buildvcs=true -o "$2/" ./cmd/keyferry
 	git archive HEAD LICENSE README.md CHANGELOG.md SECURITY.md docs deploy ':!deploy/fleet' ':!deploy/release' | tar -x -C "$2"
 	tar -czf "$out/${2##*/}.tar.gz" --sort=name --mtime="@$SOURCE_DATE_EPOCH" --owner=0 --group=0 --numeric-owner -C "${2%/*}" "${2##*/}"
 }
