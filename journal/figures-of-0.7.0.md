@@ -113,12 +113,27 @@ That is the idle run, whose time is subtracted from the servers'. The others had
 
 We took no profiles, so these runs do not name the bottlenecks.
 
-## Three regions: not compared
+## Three regions
 
     keyferry-fleet drill regions --seed 108000003 --json
 
-This ran beside the drills above, on 14 cores. **We allowed it 180 s, which was too little, so no run printed its report.** Whether 0.7.0 is worse across regions is still open.
+This ran beside the drills above, on 14 cores. **We allowed it 180 s, which was too little, so no run printed its report.**
 All six runs did reach the end of their load, and the independent check found no violation in any. All 2,000 sleepers closed in each run of c83ddcfb.
+
+We then ran each release twice, with seeds 100600001 and 100600002. The four runs were side by side on one otherwise idle machine, with eight cores each, and not alternate. None had a violation.
+
+| | 0.6.1 | 874ae8a1 | Target |
+| --- | --- | --- | --- |
+| Lookups that took a round trip, at rest | None | **0.25 and 0.14%** | 0.1% |
+| Searches sent to another region, at rest | 0.01% and none | 0.99 and 0.58% | |
+| Lookups that took a round trip in the move | 11 and 10% | 55 and 53% | |
+| Those that took two | 6.2 and 5.6% | **2.6 and 2.9%** | None |
+| An update's p99 in the move, s | 3.1 and 2.5 | 2.7 and **3.3** | 3 |
+| Bytes between regions for a moved label | 4,222 and 4,124 | **3,568 and 3,371** | 2,500 |
+| The gap in writes when a region is lost, s | 1.7 and 1.7 | 1.4 and 1.5 | 5 |
+| Lookups missed in the other regions; in the lost one | None; 6,620 and 6,529 | None; 7,733 and 7,581 | None in the others |
+
+The round trips in the move are [the price of P3 without clocks](a-horizon-for-the-fence.md). **The searches that leave their region at rest are a regression,** which we have not traced. A region that is cut off also misses a sixth more, perhaps since more of its lookups need a round.
 
 ## Against the first working version
 

@@ -1,7 +1,7 @@
 # The last checks of 0.7.0
 
 This entry says what was checked on which commit, and lists the round's missed targets, weaker promises and changed tests in one place.
-Only CI ran on the last commit. The other checks needed the same 32 cores, so they ran while the last changes were being made.
+Only CI, the full size and some timings ran on the last code. The other checks needed the same 32 cores, so they ran while the last changes were being made.
 
 ## What ran
 
@@ -18,6 +18,9 @@ Only CI ran on the last commit. The other checks needed the same 32 cores, so th
 | [Timings](figures-of-0.7.0.md) against 0.6.1 and the first working version | See that entry | |
 | [A stranger follows the manual](a-stranger-follows-the-manual.md) | 0b376129 | Every procedure finished, but fifteen places misled. They are mended, and nobody new has read them. |
 
+CI ran whole twice. On 024af3c8 one seed of [one test](the-review-of-the-fence-and-its-writes.md#a-seed-that-raced-nothing) failed. On b8b84313, 513 of 514 jobs passed in 37.5 minutes.
+The other was the test of the packages, whose program did not name its commit when Go was set up with `-buildvcs=false`. That job passes on caccfea5, after which only documents changed.
+
 The README's two commands passed in a fresh clone of 024af3c8 on two cores, where `make check` took under seven minutes. **The whole of `make test` has not run on two cores in this round.**
 
 ## Missed targets
@@ -28,7 +31,7 @@ The README's two commands passed in a fresh clone of 024af3c8 on two cores, wher
 | A lookup p99 of 50 ms there; every final head in 10 s; 6 kB late in a move | 61 ms; 12.5 s; 6.6 kB | A bare exchange takes 40 ms. One slow generator set the second. A moved label needs both logs' proofs. |
 | A p99 of 60 ms on 1,000 machines | 131 ms outside faults and stalls, on 500 | [A range's holders fill up together.](a-run-on-a-thousand-machines.md#what-we-had-feared-and-what-happened) |
 | 75 kB and half the time for a sleeper | 93 kB, and 0.9 of the time | [Four requests for each, and cold history](the-limit-of-the-wave.md) |
-| Half the time for a moved label | Hardly cheaper | [No part stands out.](what-a-moved-label-costs.md) |
+| Half the time for a moved label | 0.85 of it | [No part stands out.](what-a-moved-label-costs.md) |
 | 200,000 lookups a second from a grown log, at a quarter of 0.6.1's cost | Nine tenths of the rate on an eighth, at 0.44 of the cost | [Misses of trails, and their packets](an-eighth-with-trails.md). The whole grown log has not run. |
 | One store, and no mirror | Both remain | [Trails cost 1.4 to 1.7 times the mirror](mirror-against-trails.md), measured before caches were filled. |
 | An erasure costs what it erases | Not begun | It still rewrites about the whole store. |
@@ -36,6 +39,8 @@ The README's two commands passed in a fresh clone of 024af3c8 on two cores, wher
 | No failed lookup when a server dies | Met with a third idle, and not with a fifth | [Not reproduced](a-tenth-too-little.md). Two fixes lost. |
 | Admission in half the lines | About the same | Ten classes remain, and monitoring has gained a gate. |
 | A sync's p99 of 250 ms | Over twice that | It waits for the slowest of all its labels' holders. |
+| The other ratios for one core | [0.64 to 0.85](figures-of-0.7.0.md#the-targets-for-one-core), for 0.5 or 0.6 | Not profiled again. Earlier profiles were flat, with [half in packets](packets-cost-as-much-as-searches.md). |
+| Regions no worse than in 0.6.1 | [Up to 1% of searches leave their region at rest.](figures-of-0.7.0.md#three-regions) | Not traced |
 | CI in 22 minutes | 28 to 37, by the machine | The 300 seeds are half of the computing. Of a seed's 94 s, 19% parses JSON, 13% is the simulator's polling of channels, and 11% checks signatures. |
 | Named operators, a record of their steps, and `apply` | Not begun | They could not have been finished wholly. |
 
