@@ -11,7 +11,7 @@ import (
 )
 
 // release is the changelog's first heading. It ends in "-dev" in every build between two releases.
-const release = "0.7.0"
+const release = "0.8.0-dev"
 
 // build is what `keyferry version` reports.
 type build struct {
