@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -90,13 +91,13 @@ func TestNoLookupIsRefusedForLongerThanASlowArchiveTakes(t *testing.T) {
 func TestASlowArchiveLeavesNoCaveatOnceMonitorHasProvenTheHead(t *testing.T) {
 	run(t, func(_ *testing.T, d *directory) {
 		d.set("alice", "key")
-		slow := true
-		p := d.phone(withRecoveryKey, silencing(d, "/tile/", &slow))
+		var mended atomic.Bool
+		p := d.phone(withRecoveryKey, silencing(d, "/tile/", &mended))
 		p.expect("alice", "key", 0)
 		d.logs[0].Advance(3, time.Second)
 		p.recoverTo(d)
 		p.expect("alice", "key", 0)
-		slow = false
+		mended.Store(true)
 		p.restart()
 		p.cautioned(client.CaveatRecovered)
 	})

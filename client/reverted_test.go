@@ -84,11 +84,12 @@ func TestADeviceThatHasSignedOutIsWarnedOfALoss(t *testing.T) {
 	})
 }
 
-// silencing has the archive's files with a prefix never arrive, for as long as silent is true.
-func silencing(d *directory, prefix string, silent *bool) func(*client.Options) {
+// silencing has the archive's files with a prefix never arrive, until mended is set.
+// The flag is atomic because the client's polls and proofs read the archive on tasks that outlive their calls.
+func silencing(d *directory, prefix string, mended *atomic.Bool) func(*client.Options) {
 	return func(o *client.Options) {
 		o.Archive = func(ctx context.Context, name string) ([]byte, error) {
-			if *silent && strings.Contains(name, prefix) {
+			if !mended.Load() && strings.Contains(name, prefix) {
 				ctx, cancel := context.WithTimeout(ctx, 20*time.Second)
 				defer cancel()
 				<-ctx.Done()
@@ -109,8 +110,8 @@ func TestASilentArchiveHoldsUpNoLookupAfterARecovery(t *testing.T) {
 	for _, limit := range []time.Duration{time.Second, 5 * time.Second} {
 		t.Run(limit.String(), func(t *testing.T) {
 			run(t, func(t *testing.T, d *directory) {
-				silent := true
-				p := d.phone(withRecoveryKey, silencing(d, "/tile/", &silent))
+				var mended atomic.Bool
+				p := d.phone(withRecoveryKey, silencing(d, "/tile/", &mended))
 				p.expect("alice", "", 0)
 				d.logs[0].Advance(3, time.Second)
 				p.recoverTo(d)
@@ -127,7 +128,7 @@ func TestASilentArchiveHoldsUpNoLookupAfterARecovery(t *testing.T) {
 				monitoring.Wait()
 				p.cautioned()
 				doubting := len(p.Export())
-				silent = false
+				mended.Store(true)
 				if p.cautioned(); len(p.Export()) >= doubting {
 					t.Fatal("the head is still in doubt")
 				}
@@ -178,7 +179,7 @@ func TestASilentArchiveFailsOneAbortedLookupAndNotAll(t *testing.T) {
 	for name, files := range map[string]string{"the notice": archive.NoticeName, "the tiles": "/tile/"} {
 		t.Run(name, func(t *testing.T) {
 			run(t, func(t *testing.T, d *directory) {
-				p := d.phone(withRecoveryKey, silencing(d, files, new(true)))
+				p := d.phone(withRecoveryKey, silencing(d, files, new(atomic.Bool)))
 				p.expect("alice", "", 0)
 				if d.logs[0].Advance(3, time.Second); files != archive.NoticeName {
 					p.recoverTo(d)
@@ -263,10 +264,11 @@ func TestAMonitorThatCannotSaveStillReportsAfterARecovery(t *testing.T) {
 
 func TestAPollThatFailsIsSoonMadeAgain(t *testing.T) {
 	run(t, func(t *testing.T, d *directory) {
-		offline, thief := true, d.fork()
+		var online atomic.Bool
+		thief := d.fork()
 		p := thief.phone(withRecoveryKey, func(o *client.Options) {
 			o.Archive = func(ctx context.Context, name string) ([]byte, error) {
-				if offline {
+				if !online.Load() {
 					return nil, errors.New("no network")
 				}
 				return d.fetchFile(ctx, name)
@@ -277,7 +279,7 @@ func TestAPollThatFailsIsSoonMadeAgain(t *testing.T) {
 			p.expect("alice", "", 0)
 			time.Sleep(11 * time.Second)
 		}
-		offline = false
+		online.Store(true)
 		if _, _ = p.Lookup(ctx, []byte("alice")); p.Logs()[0].Log.ID != d.logs[1].Config.Hash() {
 			t.Fatal("the phone still uses the thief's log")
 		}

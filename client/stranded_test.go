@@ -18,11 +18,11 @@ import (
 )
 
 // withoutOwnersToken has the account service fail to give an owner's token while down is true.
-func withoutOwnersToken(down *bool) func(*client.Options) {
+func withoutOwnersToken(down *atomic.Bool) func(*client.Options) {
 	return func(o *client.Options) {
 		tokens := o.Tokens
 		o.Tokens = func(ctx context.Context, label []byte) (string, error) {
-			if *down && label != nil {
+			if down.Load() && label != nil {
 				return "", errors.New("the account service is down")
 			}
 			return tokens(ctx, label)
@@ -58,14 +58,14 @@ func TestAForgeryIsReportedThoughTheOwnerOnceHadNoToken(t *testing.T) {
 	for moves := 1; moves <= 3; moves++ {
 		t.Run(fmt.Sprint(moves, " moves"), func(t *testing.T) {
 			run(t, func(t *testing.T, d *directory) {
-				down := false
+				var down atomic.Bool
 				p := d.phone(withoutOwnersToken(&down))
 				p.update("alice", "mine")
 				p.monitor()
 				for range moves {
 					d.migrate()
 				}
-				down = true
+				down.Store(true)
 				report, err := p.Monitor(ctx)
 				if !errors.As(err, new(*client.LabelError)) {
 					t.Fatalf("got %v, want the label's error", err)
@@ -78,7 +78,7 @@ func TestAForgeryIsReportedThoughTheOwnerOnceHadNoToken(t *testing.T) {
 				if counted, err := p.Attest(ctx, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))); counted > 0 || !api.Is(err, api.Unfinished) {
 					t.Errorf("Attest returns %d and %v", counted, err)
 				}
-				down = false
+				down.Store(false)
 				d.set("alice", "forged")
 				expectWatched(t, p.monitor("forged"), "forged", moves)
 			})
