@@ -29,7 +29,7 @@ type Tier struct {
 
 // Choose returns an empty share for a node of the first tier that has one which is up and has not been tried.
 // So however slow or full a tier is, its load stays off the tiers behind it, unless it spills. Failing that, Choose
-// returns to the node that was tried longest ago. Some tier must have a node.
+// returns to the node that was tried longest ago. If no tier has a node, as after a change of layout, the share has none either.
 func (p *Peers) Choose(tried []string, tiers ...Tier) Share {
 	for now := p.Host.Monotonic(); ; tried = tried[1:] {
 		for _, evenSilent := range [...]bool{false, true} {
@@ -47,6 +47,9 @@ func (p *Peers) Choose(tried []string, tiers ...Tier) Share {
 					return Share{Node: node, Class: t.Class, Preferred: preferred, Spills: tiers[0].Spills, Spare: spare}
 				}
 			}
+		}
+		if len(tried) == 0 {
+			return Share{}
 		}
 	}
 }

@@ -16,7 +16,7 @@ type Patience []time.Duration
 
 // Share is some pieces of a job, and the node that is to do them.
 type Share struct {
-	Node   string
+	Node   string // if it is empty, the pieces fail as unavailable
 	Pieces []int
 	// Class bounds the call. It is nil only for a call that no phone's request can multiply.
 	Class *Class
@@ -86,7 +86,9 @@ func (s *scatter) run(ctx context.Context, pieces []int, patience Patience, trie
 		if a.Share = shares[i]; a.Class != nil && len(tried) == 0 {
 			a.Class.extras.Earn()
 		}
-		if s.Send != nil {
+		if a.Node == "" {
+			a.err = errNoNode
+		} else if s.Send != nil {
 			if tasks = 1; s.begin(ctx, a) {
 				a.wait = s.Send(&a.Share)
 			}
@@ -123,7 +125,7 @@ func (s *scatter) finish(ctx context.Context, a *attempt, patience Patience, tri
 	if next == retry {
 		patience = patience[1:]
 	}
-	if next == stop || ctx.Err() != nil || len(patience) == 0 || next == retry && !a.Class.spend(now, 1) {
+	if next == stop || a.Node == "" || ctx.Err() != nil || len(patience) == 0 || next == retry && !a.Class.spend(now, 1) {
 		if s.Fail != nil {
 			s.Fail(a.Pieces, a.err)
 		}
@@ -262,7 +264,7 @@ func (s *scatter) hedgeFor(first *attempt, pieces []int, tried []string) (_ Shar
 	tried = append(slices.Clip(tried), first.Node)
 	shares := s.Split(pieces, tried)
 	next := shares[0]
-	return next, len(shares) == 1 && !slices.Contains(tried, next.Node) && s.hasRoom(next.Class, next.Node) &&
+	return next, len(shares) == 1 && next.Node != "" && !slices.Contains(tried, next.Node) && s.hasRoom(next.Class, next.Node) &&
 		(next.Class == first.Class || first.Class.window(s.Host, first.Node).silent.Load()) && first.Class.spend(s.Host.Monotonic(), max(s.HedgeCost, 1))
 }
 

@@ -197,3 +197,24 @@ func TestNoHedgeOutlivesItsScatter(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// A layout may change between a caller's check that a label has a holder and its call, or before the call's hedge.
+func TestAJobWhoseNodesHaveLeftTheLayoutFailsAsUnavailable(t *testing.T) {
+	for listed := range 2 {
+		for _, hedge := range []bool{false, true} {
+			c, class, splits := newCaller(t, map[string]behaviour{"a": hangs}), &rpc.Class{Calls: 4, Timed: true}, 0
+			err := c.peers.Scatter(context.Background(), rpc.Job{
+				Patience: rpc.Patience{400 * ms, 400 * ms}, Hedge: hedge, Call: c.call,
+				Split: func(_ []int, tried []string) []rpc.Share {
+					if splits++; splits <= listed {
+						return []rpc.Share{c.peers.Choose(tried, tier("a", class))}
+					}
+					return []rpc.Share{c.peers.Choose(tried, tier("", class))}
+				},
+			})
+			if !api.Is(err, api.Unavailable) || c.asked != "a"[:listed] {
+				t.Errorf("with %d nodes at first, and hedging %v, it asked %q and gave %v", listed, hedge, c.asked, err)
+			}
+		}
+	}
+}
