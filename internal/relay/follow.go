@@ -27,16 +27,19 @@ const (
 	reach = 10 * time.Second
 )
 
-// Run follows the cluster until ctx ends. It asks the seeds whenever no log is under a lease, and after Relearn.
+// Run follows the cluster until ctx ends. It asks the seeds even while its logs' own servers answer, because
+// those may have been removed, and would then never tell of the servers that replace them.
 func (r *Relay) Run(ctx context.Context) {
-	r.poll(ctx, "", func(turn int) (url string, more bool) {
-		for _, l := range r.trusted().logs {
-			if l.leased() {
-				return "", true
-			}
-		}
-		return inTurn(r.Seeds(), turn), true
-	}, func() {})
+	r.poll(ctx, "", func(turn int) (url string, more bool) { return inTurn(r.nextAndSeeds(), turn), true }, func() {})
+}
+
+// nextAndSeeds returns the seeds, and each log's Shares.Next.
+func (r *Relay) nextAndSeeds() []string {
+	urls := slices.Clone(r.Seeds())
+	for _, shares := range r.trusted().Logs {
+		urls = append(urls, shares.Next...)
+	}
+	return urls
 }
 
 // Relearn calls change, which alters whom Send trusts, and then has the relay learn the cluster as if it had just started.
@@ -86,7 +89,7 @@ func coprime(a, b int) bool {
 	return a == 1
 }
 
-// poll asks for routes at each URL that next gives, and skips a turn for an empty one. It logs only a lasting failure, and only once.
+// poll asks for routes at each URL that next gives. It logs only a lasting failure, and only once.
 func (r *Relay) poll(ctx context.Context, log string, next func(turn int) (url string, more bool), asked func()) {
 	const hurried = 10
 	for turn, failures := int(r.Order), 0; ; turn++ {
@@ -95,10 +98,11 @@ func (r *Relay) poll(ctx context.Context, log string, next func(turn int) (url s
 		if !more {
 			return
 		}
-		var err error
-		if url != "" {
-			err = r.askRoutes(ctx, url, trust)
+		var shed uint64
+		if log != "" { // a seed may be the registrar, which counts none
+			shed = r.untoldShed()
 		}
+		err := r.askRoutes(ctx, url, trust, shed)
 		asked()
 		pause := pollPeriod
 		switch failures++; {
@@ -121,12 +125,12 @@ var (
 	errNoLog    = errors.New("the server serves no log at that URL")
 )
 
-func (r *Relay) askRoutes(ctx context.Context, url string, trust uint64) error {
+func (r *Relay) askRoutes(ctx context.Context, url string, trust, shed uint64) error {
 	own, err := r.Token(ctx)
 	if err != nil {
 		return fmt.Errorf("the edge's token: %w", err)
 	}
-	body, _ := json.Marshal(routesRequest{r.trusted().Revision, r.untoldShed()}) // numbers always encode
+	body, _ := json.Marshal(routesRequest{r.trusted().Revision, shed}) // numbers always encode
 	asked := instant{r.Host.Uptime(), r.Host.Now()}
 	reply, err := r.Send(ctx, url, &api.Request{Op: api.OpRoutes, Body: body, Token: own}, pollLimit)
 	if rpc.Answered(err) {

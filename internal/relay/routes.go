@@ -68,6 +68,9 @@ type Shares struct {
 	Trails bool `json:"trails,omitempty"`
 	// Borrows says that each of those servers borrows the record of a label that it is often asked about, and answers by itself.
 	Borrows bool `json:"borrows,omitempty"`
+	// Next has the URLs of a few servers that become entrances if these are removed. A removed server never learns of that
+	// revision, so an edge must hear of it from another.
+	Next []string `json:"next,omitempty"`
 }
 
 // Server is one server that takes phones' requests for a log.
@@ -96,6 +99,10 @@ func sharesOf(l *layout.Log) Shares {
 	s.Borrows = s.Trails && slices.ContainsFunc(l.Cells, func(c *layout.Cell) bool { return c.Lookups && l.CachesTrails(c) })
 	for _, n := range servers {
 		s.Servers = append(s.Servers, Server{URL: n.URL(), Region: n.Region})
+	}
+	if len(l.Lookups) > 0 {
+		next := layout.AcrossRegions(layout.ReplicasOf(l.LookupCells()))
+		s.Next = layout.URLs(next[:min(len(next), layout.MaxURLs)])
 	}
 	for _, holders := range l.EntranceHolders() {
 		indexes := make([]int, len(holders))

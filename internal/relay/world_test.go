@@ -48,7 +48,9 @@ type world struct {
 	full     []string // the URLs of the servers whose windows are full
 	calls    []sent   // all but those for routes
 
-	refuseItems map[string]*api.Error // by URL, the one result of every batch
+	refuseItems map[string]*api.Error     // by URL, the one result of every batch
+	removed     map[string]*relay.Cluster // by URL, the last revision of a server that has left the layout
+	seeds       []string
 }
 
 type sent struct {
@@ -60,8 +62,9 @@ func start(t *testing.T) *world {
 	w := &world{World: sim.New(t, 1), t: t, logs: map[string]*kttest.Log{}, delays: map[string]time.Duration{}}
 	w.Layout, w.refuse = new(layout.Cluster), func(string, *api.Request) error { return nil }
 	w.addLog("old")
+	w.seeds = []string{"https://gone", "https://old-0"}
 	w.Relay = relay.New(relay.Options{
-		Host: w.Operator.Host, Send: w.send, Seeds: func() []string { return []string{"https://gone", "https://old-0"} }, Logger: slog.New(slog.DiscardHandler),
+		Host: w.Operator.Host, Send: w.send, Seeds: func() []string { return w.seeds }, Logger: slog.New(slog.DiscardHandler),
 		Token: func(context.Context) (string, error) { return "edge's", nil }, Adopt: func(*relay.Cluster) error { return nil },
 		Full: func(url string) bool { return slices.Contains(w.full, url) },
 	})
@@ -126,6 +129,14 @@ func (w *world) send(ctx context.Context, url string, q *api.Request, limit time
 		return &api.Reply{Body: api.AppendShortBatch(nil, nil, []api.BatchResult{{Err: refusal}}), Short: true}, nil
 	}
 	reply, err := w.serve(name, q)
+	if last := w.removed[url]; err == nil && last != nil && q.Op == api.OpRoutes {
+		var routes relay.Routes
+		if err := json.Unmarshal(reply.Body, &routes); err != nil {
+			return nil, err
+		}
+		routes.Cluster = last
+		reply.Body, err = json.Marshal(routes)
+	}
 	if err == nil && slices.Contains(w.damaging, url) && (q.Op == api.OpOwnerClose || q.Op == api.OpDistinguished) {
 		reply.Body[len(reply.Body)-1] ^= 1
 	}
