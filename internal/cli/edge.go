@@ -61,6 +61,7 @@ func (a *app) edgeInitCommand() *cobra.Command {
 		Use: "init --dir D EDGE", Short: "Make an edge's folder, or renew its token", Args: cobra.ExactArgs(1),
 		Long: `Write EDGE/edge.json, with some servers' addresses, the authorities and a new token. It needs no secrets/,
 and changes nothing in the cluster. Any number of edges can run from copies of the folder.
+If the file exists, its listen and metrics are kept, and so is its region unless you give --region.
 
 The token can look up any label, so keep the file as private as a node's folder.`,
 	}
@@ -74,11 +75,16 @@ The token can look up any label, so keep the file as private as a node's folder.
 		if deploy.Exists(args[0]) {
 			return usagef("%s is an operator's folder or a node's folder: give the edge a folder of its own", args[0])
 		}
-		if err := f.CheckEdgeRegion(*region); err != nil {
+		file := f.NewEdge(*life, *rate)
+		if err := file.KeepSettings(args[0]); err != nil {
+			return err
+		}
+		if cmd.Flags().Changed("region") {
+			file.Region = *region
+		}
+		if err := f.CheckEdgeRegion(file.Region); err != nil {
 			return usagef("%v", err)
 		}
-		file := f.NewEdge(*life, *rate)
-		file.Region = *region
 		if err := file.Save(args[0]); err != nil {
 			return err
 		}

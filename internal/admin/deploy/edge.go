@@ -61,6 +61,19 @@ func ReadEdge(dir string) (*Edge, error) {
 	return e, err
 }
 
+// KeepSettings gives e the operator's own settings from an edge's folder, if dir is one.
+func (e *Edge) KeepSettings(dir string) error {
+	if !IsEdge(dir) {
+		return nil
+	}
+	before, err := ReadEdge(dir)
+	if err != nil {
+		return fmt.Errorf("%w; mend or remove that file, since its settings would be lost", err)
+	}
+	e.Region, e.Listen, e.Metrics = before.Region, before.Listen, before.Metrics
+	return nil
+}
+
 // Save writes the file of an edge's folder, and makes its data folder.
 func (e *Edge) Save(dir string) error {
 	return cmp.Or(durable.Save(filepath.Join(dir, EdgeFile), encode(e)), os.MkdirAll(Data(dir), 0o700))
