@@ -55,6 +55,7 @@ type namedTop struct {
 	due      uint64 // the uses at which it is next fetched
 	swept    uint64 // the uses at the last sweep
 	deepest  uint8  // the most depth that it may come to have
+	cappedAt uint64 // the uses when a server last lowered deepest
 	held     int64  // bytes
 	fetching bool
 	failures uint8         // of its fetches
@@ -208,6 +209,19 @@ func (t *tops) plan(n *namedTop) (_ kt.TopShape, branch bool) {
 // nodeBytes is the memory for each node of a top's lowest level.
 const nodeBytes = 64
 
+// deepest returns the most depth that the memory allows a top.
+func (t *tops) deepest() uint8 {
+	return min(uint8(bits.Len64(uint64(t.memory/deepTops/nodeBytes/2))), kt.MaxTopDepth)
+}
+
+// uncap forgets that a server gave no more of a top, since that may have been a voter which stood in for a lookup server.
+// Asking again costs a reply as long as the top or one branch, so it waits for an answer for each node of that.
+func (t *tops) uncap(n *namedTop) {
+	if n.deepest < t.deepest() && n.uses-n.cappedAt >= 1<<min(n.top.Shape().Depth, kt.BranchLevels) {
+		n.deepest, n.due = t.deepest(), n.uses+1
+	}
+}
+
 func (t *tops) held() (bytes int64) {
 	bytes = t.reserved
 	for _, n := range t.byName {
@@ -227,7 +241,7 @@ func (t *tops) find(names []kt.TopName, before []*namedTop) []*namedTop {
 		if named[i] != nil {
 			continue
 		}
-		n := &namedTop{name: name, due: firstFetch, deepest: min(uint8(bits.Len64(uint64(t.memory/deepTops/nodeBytes/2))), kt.MaxTopDepth)}
+		n := &namedTop{name: name, due: firstFetch, deepest: t.deepest()}
 		if len(before) > 0 {
 			n.expected = before[len(before)-1].uses
 		}
@@ -254,6 +268,7 @@ func (t *tops) sweep() {
 			delete(t.byName, name)
 		}
 		n.swept = n.uses
+		t.uncap(n)
 	}
 	for replica, f := range t.frontiers {
 		if slices.ContainsFunc(f.named, func(n *namedTop) bool { return t.byName[n.name] != n }) {
@@ -289,12 +304,12 @@ func (t *tops) keep(f fetch, reply *api.Reply) {
 	}
 	switch {
 	case errors.Is(err, kt.ErrNotFound):
-		f.deeper, f.deepest, f.held = nil, f.Depth-1, nodeBytes<<f.top.Shape().Depth
+		f.deeper, f.deepest, f.cappedAt, f.held = nil, f.Depth-1, f.uses, nodeBytes<<f.top.Shape().Depth
 	case reply == nil: // a busy server refuses tops, and its answers stay dearer until they have come
 		f.due = min(f.due, f.uses+min(firstFetch+f.uses/2, longestRetry))
 	case top == nil || top.Name() != f.name:
 	case f.top != nil && top.Shape().Depth <= f.top.Shape().Depth && top.Shape().Span <= f.top.Shape().Span:
-		f.deepest = f.top.Shape().Depth // the server gives no more
+		f.deepest, f.cappedAt = f.top.Shape().Depth, f.uses // the server gives no more
 	case f.top == nil || top.Shape().Depth >= f.top.Shape().Depth:
 		f.top, f.deeper, f.held = top, nil, nodeBytes<<top.Shape().Depth
 		if top.Shape().Depth >= max(f.Depth, kt.BranchLevels) {

@@ -249,3 +249,41 @@ func TestEachBranchIsReadOnceHoweverManyEdgesDeepenATop(t *testing.T) {
 		}
 	})
 }
+
+func TestATopThatVotersKeptShallowGrowsOnceLookupServersAreBack(t *testing.T) {
+	const deep, usesASecond = 17, 4000
+	tree := newFullTree(deep)
+	for _, shallow := range []int{9, kt.WholeTopDepth} { // the first ends in a short top, and the second in a missing branch
+		synctest.Test(t, func(t *testing.T) {
+			kept, name, fetches := newTops(4<<30), kt.TopNamesAt(tree, 1)[0], 0
+			serve := func(levels int, period time.Duration) int {
+				served := tree[:2<<levels]
+				source := &kt.Source{Head: kt.TreeHead{Size: 1}, Window: 1, Log: served, Prefix: served}
+				for second := range period / time.Second {
+					time.Sleep(time.Second)
+					kept.use("another", []kt.TopName{{byte(second)}}) // a new head
+					for range usesASecond {
+						for _, q := range kept.use("replica", []kt.TopName{name}) {
+							asked, err := kt.ParseTopRequest(q.request().Encode())
+							encoded := tree.whole(min(int(asked.Depth), levels))
+							if fetches++; asked.Branch > 0 {
+								encoded, err = new(kt.Prover).Top(nil, source, asked, kt.NewTopCache(0))
+							}
+							if err != nil {
+								t.Fatal(err)
+							}
+							kept.keep(q, &api.Reply{Body: encoded})
+						}
+					}
+				}
+				return int(kept.at("replica").held[0].Shape().Depth)
+			}
+			if depth := serve(shallow, 3*time.Minute); depth != shallow || fetches > 100 {
+				t.Fatalf("in the outage it fetched %d times, and has depth %d", fetches, depth)
+			}
+			if depth := serve(deep, 2*sweepPeriod); depth != deep {
+				t.Errorf("after an outage with %d levels, the top has %d of %d", shallow, depth, deep)
+			}
+		})
+	}
+}
