@@ -90,24 +90,26 @@ func ServeCopies(mux *rpc.Mux, scheduler *admission.Scheduler, current func() *s
 	donateVersions(mux, scheduler, current)
 	store.Donate(mux, current, headCall, func(s *store.Store, _ *rpc.None) (*epoch.Head, error) { return s.Head(), nil })
 	store.Donate(mux, current, shardsCall, func(s *store.Store, q *shardsRequest) (*shardCopies, error) {
-		copies, err := q.answer(scheduler, s.Bits(), func(shard epoch.Partition) (shardCopy, error) {
+		copies, err := q.answer(scheduler, admission.Refill, s.Bits(), func(shard epoch.Partition) (shardCopy, error) {
 			return copyShard(s, shardBits(s.Bits()), shard, q)
 		})
 		return copies, cmp.Or(err, s.Err())
 	})
 	store.Donate(mux, current, pieceCall, func(s *store.Store, q *shardsRequest) (*shardCopies, error) {
-		copies, err := q.answerUpTo(q.first, scheduler, func(piece epoch.Partition) (shardCopy, error) { return copyShard(s, pieceBits, piece, q) })
+		copies, err := q.answerUpTo(q.first, scheduler, admission.Refill, func(piece epoch.Partition) (shardCopy, error) {
+			return copyShard(s, pieceBits, piece, q)
+		})
 		return copies, cmp.Or(err, s.Err())
 	})
 }
 
 // answer copies shards until the partition ends, or the answer is long enough.
-func (q *shardsRequest) answer(scheduler *admission.Scheduler, bits epoch.Bits, copyOne func(epoch.Partition) (shardCopy, error)) (*shardCopies, error) {
-	return q.answerUpTo(q.first|(1<<(shardBits(bits)-bits)-1), scheduler, copyOne)
+func (q *shardsRequest) answer(scheduler *admission.Scheduler, class admission.Class, bits epoch.Bits, copyOne func(epoch.Partition) (shardCopy, error)) (*shardCopies, error) {
+	return q.answerUpTo(q.first|(1<<(shardBits(bits)-bits)-1), scheduler, class, copyOne)
 }
 
-func (q *shardsRequest) answerUpTo(last epoch.Partition, scheduler *admission.Scheduler, copyOne func(epoch.Partition) (shardCopy, error)) (*shardCopies, error) {
-	turn := scheduler.Turn(context.Background(), admission.Peer)
+func (q *shardsRequest) answerUpTo(last epoch.Partition, scheduler *admission.Scheduler, class admission.Class, copyOne func(epoch.Partition) (shardCopy, error)) (*shardCopies, error) {
+	turn := scheduler.Turn(context.Background(), class)
 	defer turn.End()
 	if err := turn.Begin(); err != nil {
 		return nil, err

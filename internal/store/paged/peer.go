@@ -26,7 +26,7 @@ func ServePeers(mux *rpc.Mux, scheduler *admission.Scheduler, current func() *St
 		if s == nil || s.Head().Size() < max(q.size, s.recordsFrom) || q.first >= shardBits(s.config.Bits).All().End {
 			return nil, errNotLent
 		}
-		return q.answer(scheduler, s.config.Bits, func(shard epoch.Partition) (shardCopy, error) {
+		return q.answer(scheduler, admission.Peer, s.config.Bits, func(shard epoch.Partition) (shardCopy, error) {
 			copied, err := s.lend(shard, q)
 			if err != nil {
 				return copied, errNotLent

@@ -19,7 +19,8 @@ const (
 
 	Handshake  // a new connection
 	Epoch      // applying an epoch, which the next head waits for
-	Peer       // another server's bulk reads, such as paths for its monitoring or a copy of the store
+	Peer       // another server's bulk reads, such as paths for its monitoring
+	Refill     // a replica's shards for a lookup server, which passes its lookups on to the replicas until it has them all
 	Write      // the operator's writes: the move's, and imports
 	Background // what nobody waits for yet: the move's VRF proofs, and a store's upkeep
 	classCount
@@ -41,6 +42,7 @@ var classes = [classCount]struct {
 	Handshake:  {"handshake", 0.10, 0.60, 300 * time.Millisecond, errBusy},
 	Epoch:      {"epoch", 0.50, 0.00, time.Hour, errBusy},
 	Peer:       {"peer", 0.05, 0.10, 2500 * time.Millisecond, errNoSpare},
+	Refill:     {"refill", 2.00, 0.00, 2500 * time.Millisecond, errNoSpare},
 	Write:      {"write", 0.05, 0.00, 5 * time.Second, errNoSpare},
 	Background: {"background", 0.02, 0.00, 5 * time.Second, errNoSpare},
 }
