@@ -10,6 +10,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/store/checked"
 )
 
 // watchedDisk takes time to make a file, and knows which files are open.
@@ -36,7 +37,7 @@ func (d *watchedDisk) watch(name string, open func(string) (host.File, error)) (
 		return nil, err
 	}
 	d.open[name]++
-	return watchedFile{file, func() { d.open[name]-- }}, nil
+	return &watchedFile{file, func() { d.open[name]-- }}, nil
 }
 
 func (d *watchedDisk) Open(name string) (host.File, error) { return d.watch(name, d.Disk.Open) }
@@ -136,5 +137,30 @@ func TestASlowScrubKeepsNoShardThatHasBeenReplaced(t *testing.T) {
 	}))
 	if !stalled || len(atLastStep) > 0 {
 		t.Errorf("a scrub that went on kept %d removed files to its end", len(atLastStep))
+	}
+}
+
+// A purge waits for the scrub to let go of a shard, which the scrub does only between its rests.
+func TestALargeAccountEarnsTheScrubNoLongRest(t *testing.T) {
+	const versions, valueBytes = 200, 60_000
+	s, _ := newWatchedServer(t, 0)
+	s.catchUp()
+	defer s.stop()
+	s.valueBytes = valueBytes
+	for range versions / 10 {
+		s.commit(s.write(0, epoch.Value, 10))
+		s.live(1)
+	}
+	s.world.Sleep(15 * time.Second)
+	must(0, s.store.tree.Save())
+	var read, most int
+	for p := range s.bits.All().End {
+		must(0, s.store.tree.Check(p, func(bytes int) error {
+			read, most = read+bytes, max(most, bytes)
+			return nil
+		}))
+	}
+	if read < versions*valueBytes/2 || most > checked.Stretch+2*valueBytes {
+		t.Errorf("the scrub rested for %d bytes in all, and for %d at once", read, most)
 	}
 }

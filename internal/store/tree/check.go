@@ -120,10 +120,10 @@ func (t *Tree) reopenShard(p *partition, i int) (_ part, name string, _ error) {
 
 // comparison is a sink that requires the bytes of an existing file.
 type comparison struct {
-	file      []byte
-	at, paced int
-	pace      checked.Pace
-	err       error
+	file        []byte
+	at, unpaced int
+	pace        checked.Pace
+	err         error
 }
 
 func (c *comparison) Offset() int64 { return int64(c.at) }
@@ -131,8 +131,14 @@ func (c *comparison) Err() error    { return c.err }
 
 func (c *comparison) Add(b []byte) {
 	checked.Require(startsWith(c.file[c.at:], b), "a hot file does not follow from its leaves")
-	if c.at += len(b); c.at-c.paced >= checked.Stretch && c.err == nil {
-		c.err, c.paced = c.pace(c.at-c.paced), c.at
+	c.at += len(b)
+	c.count(len(b))
+}
+
+// count paces the check for bytes that it has read. A purge waits out the rest that they earn, so they must be few.
+func (c *comparison) count(bytes int) {
+	if c.unpaced += bytes; c.unpaced >= checked.Stretch && c.err == nil {
+		c.err, c.unpaced = c.pace(c.unpaced), 0
 	} else if c.err == nil {
 		c.err = c.pace(0)
 	}

@@ -373,7 +373,9 @@ func (s *frontShard) check(pace checked.Pace) error {
 			index := parseIndex(it.versions)
 			for v := range index.count {
 				record, _ := s.versions.record(&it.hash, index, v)
-				paced.paced -= len(record) // which counts it as read
+				if paced.count(len(record)); paced.err != nil {
+					return paced.err
+				}
 			}
 		}
 		paced.Add(s.pages(page, 1))
