@@ -83,6 +83,7 @@ type encoder struct {
 	*PartitionSource
 	tally  record.Tally
 	writer record.Writer
+	whole  *record.Whole
 	label  *tree.Update
 }
 
@@ -94,18 +95,22 @@ func (e *encoder) nextLeaf() (*stamped.Leaf, error) {
 	return l, err
 }
 
-func (e *encoder) nextFront() (*item, error) {
-	whole, err := e.NextLabel()
-	if whole == nil || err != nil {
+func (e *encoder) nextFront() (_ *item, err error) {
+	if e.whole, err = e.NextLabel(); e.whole == nil || err != nil {
 		return nil, err
 	}
-	if e.label, err = e.writer.Encode(whole, &e.tally); err != nil {
+	if e.label, err = e.writer.Encode(e.whole, &e.tally, func([]byte) {}); err != nil {
 		return nil, err
 	}
-	return &item{true, whole.Hash, e.label.Front}, nil
+	return &item{true, e.whole.Hash, e.label.Front}, nil
 }
 
 func (e *encoder) eachRecord(add func([]byte)) error {
+	if e.whole.Earlier != nil { // the front goes first and depends on every version, so a long history is read twice
+		if _, err := new(record.Writer).Encode(e.whole, new(record.Tally), add); err != nil {
+			return err
+		}
+	}
 	for _, record := range e.label.Records {
 		add(record)
 	}

@@ -49,7 +49,7 @@ func (e *exported) build(t *testing.T, m *model, size kt.Size) []epoch.State {
 		for _, layer := range e.layers[p] {
 			layers = append(layers, &dump.Layer{Next: oneByOne(layer)})
 		}
-		state, err := WritePartition(disk, m.bits, epoch.Partition(p), PartitionSource{Size: size, NextLeaf: layers.NextLeaf, NextLabel: layers.NextLabel})
+		state, err := WritePartition(disk, m.bits, epoch.Partition(p), PartitionSource{Size: size, NextLeaf: layers.NextLeaf, NextLabel: (&dump.Labels{Layers: layers, Scratch: sim.NewDisk(1)}).Next})
 		if must(t, err); state.Root != signed.Root || state.Census != signed.Census || e.balance != (dump.Sum{}) {
 			t.Fatalf("partition %d at size %d has %+v and the balance %x, want %+v", p, size, state, e.balance, signed)
 		}

@@ -30,6 +30,8 @@ type model struct {
 	frontier kt.LogFrontier
 	// builders supply the heads' states. The rest of the model checks all but their digests.
 	builders []*content
+
+	valueBytes int // by which the next values are longer than usual
 }
 
 type stampedLeaf struct {
@@ -121,7 +123,7 @@ func (m *model) write(l *modelLabel, kind epoch.Kind, versions int) epoch.Write 
 	}
 	var stepped []kt.Version
 	for v := w.First; v < w.First+kt.Version(versions); v++ {
-		value := epoch.OpenedValue{Opening: kt.Opening(m.bytes(16)), Value: m.bytes(16 + m.rand.IntN(40))}
+		value := epoch.OpenedValue{Opening: kt.Opening(m.bytes(16)), Value: m.bytes(16 + m.valueBytes + m.rand.IntN(40))}
 		leaf := kt.Leaf{Key: m.step(l, v).Key, Commitment: kt.Commit(value.Opening, l.label, v, value.Value)}
 		w.Leaves, w.Values, stepped = append(w.Leaves, leaf), append(w.Values, value), kt.AppendLadder(stepped, v)
 		l.versions, l.tombstoned = append(l.versions, modelVersion{stampedLeaf{leaf, now}, value}), kind == epoch.Tombstone

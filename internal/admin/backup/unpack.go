@@ -244,9 +244,13 @@ func unpackPartition(ctx context.Context, from Place, l *logCopy, p epoch.Partit
 			return chunk, err
 		}})
 	}
+	scratch := host.NewScratch()
+	defer scratch.Close()
+	labels := &dump.Labels{Layers: merged, Scratch: scratch}
+	defer labels.Close()
 	state, err := store.WritePartition(disk, l.bits, p, store.PartitionSource{
 		Size: l.head.Size(), Leaves: int(held.leaves), Labels: int(want.Census.Labels), Versions: int(want.Census.Versions), ValueBytes: held.valueBytes,
-		NextLeaf: merged.NextLeaf, NextLabel: merged.NextLabel,
+		NextLeaf: merged.NextLeaf, NextLabel: labels.Next,
 	})
 	if err == nil && (state.Root != want.Root || state.Census != want.Census || l.head.Final && state != want) {
 		err = fmt.Errorf("%w: its leaves and labels do not add up to the head", ErrDamaged)

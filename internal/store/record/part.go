@@ -18,6 +18,15 @@ type Part struct {
 // versionOverhead is about what a version and its step take in a Part, beyond the value.
 const versionOverhead = 200
 
+// Bytes returns about what the part's versions and their steps take.
+func (p *Part) Bytes() int {
+	bytes := len(p.Versions) * versionOverhead
+	for i := range p.Versions {
+		bytes += len(p.Versions[i].Value)
+	}
+	return bytes
+}
+
 // CountAt returns how many of the label's versions existed at an earlier size. It reads only the front of a label that has gained none.
 func (r *Record) CountAt(size kt.Size) kt.Version {
 	later := func(v int) bool { return r.Position(kt.Version(v)).Size() > size }
