@@ -36,7 +36,7 @@ func (n *node) usage(data string, traffic prometheus.Gatherer, record *loadRecor
 	heap := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"}}
 	metrics.Read(heap)
 	u := &deploy.Usage{
-		PID: os.Getpid(), Release: n.Release, Started: n.started, Ready: n.ready(), Data: data, DiskFree: diskFree(data), Revision: n.folder.Revision(),
+		PID: os.Getpid(), Release: n.Release, Started: n.started, Clock: time.Now(), Ready: n.ready(), Data: data, DiskFree: diskFree(data), Revision: n.folder.Revision(),
 		Digest: n.folder.Digest(), Bare: n.folder.BareDigest(), Trouble: n.folder.Trouble(), KnowsSharing: true,
 		DiskDays: n.latestForecast().disk[data], LogRoom: n.logRoom(),
 		Load: load, Earlier: record.earlier(), Cores: runtime.GOMAXPROCS(0),

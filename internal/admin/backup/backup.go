@@ -163,10 +163,7 @@ func (m *manifest) mayFollow(last *manifest) error {
 
 func (b *Backup) copyLogs(ctx context.Context, r *run, next *manifest) error {
 	sources, err := chooseHeads(ctx, store.Donors{Host: b.Host, Net: b.Net}, b.Layout(), cmp.Or(b.votersWait, patience))
-	r.now.local = next.began
-	for _, s := range sources {
-		r.now.signed = max(r.now.signed, s.head.Timestamp)
-	}
+	r.now = moment{next.began, clusterTime(ctx, b.Operator, sources)}
 	for _, s := range sources {
 		c := &copier{Backup: b, source: s, run: r, last: r.last.log(s.log), sources: sources}
 		copied, err := c.copyLog(ctx)

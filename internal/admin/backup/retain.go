@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/admin/recovery"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
@@ -34,19 +35,33 @@ func hasPassed(d time.Duration, from, to kt.Timestamp) bool {
 	return to >= from && int64(to-from) >= d.Milliseconds()
 }
 
-// moment is one time by two clocks: that of the machine which backs up, and that of the latest signed head.
-type moment struct{ local, signed kt.Timestamp }
+// moment is one time by two clocks: that of the machine which backs up, and the cluster's.
+type moment struct{ local, cluster kt.Timestamp }
 
 func (m *moment) Code(c *wire.Codec) {
 	wire.Uint(c, &m.local)
-	wire.Uint(c, &m.signed)
+	wire.Uint(c, &m.cluster)
 }
 
-// hasLapsed reports whether both clocks have advanced by retain, so that neither a wrong clock nor a thief's heads can hasten a removal.
+// hasLapsed reports whether both clocks have advanced by retain, so that neither a wrong clock nor a thief's nodes can hasten a removal.
 // It first takes m back to any clock that is now earlier, so that a clock which was far ahead cannot prevent the removal.
 func (m *moment) hasLapsed(now moment, retain time.Duration) bool {
-	m.local, m.signed = min(m.local, now.local), min(m.signed, now.signed)
-	return hasPassed(retain, m.local, now.local) && hasPassed(retain, m.signed, now.signed)
+	m.local, m.cluster = min(m.local, now.local), min(m.cluster, now.cluster)
+	return hasPassed(retain, m.local, now.local) && hasPassed(retain, m.cluster, now.cluster)
+}
+
+var errOverdue = api.Errorf(api.Unfinished, "it keeps erased values that this machine's clock says are overdue, and the cluster's does not. "+
+	"Check both clocks, and that the logs are signing. To remove all that it retains now, back up with --retain 0")
+
+// ends reports whether a retention has lapsed. The run fails for one that only the cluster's clock prolongs, by over a day at the default.
+func (r *run) ends(since *moment, retain time.Duration) bool {
+	if since.hasLapsed(r.now, retain) {
+		return true
+	}
+	if hasPassed(retain+max(retain/7, time.Minute), since.local, r.now.local) && !slices.Contains(r.flaws, error(errOverdue)) {
+		r.flaws = append(r.flaws, errOverdue)
+	}
+	return false
 }
 
 // retainedValues is one object of erased values, as a valueList.
@@ -169,7 +184,7 @@ func (r *run) retainErased(ctx context.Context, replaced *partitionCopy, erased 
 func (b *Backup) dropLapsed(ctx context.Context, r *run, next *manifest) error {
 	var logs []retainedLog
 	for _, l := range next.retainedLogs {
-		if l.since.hasLapsed(r.now, b.Retain) || slices.Contains(b.GiveUp, l.name) {
+		if r.ends(&l.since, b.Retain) || slices.Contains(b.GiveUp, l.name) {
 			continue
 		}
 		if err := join(ctx, r.place, l.layerObjects(), io.Discard); errors.Is(err, ErrDamaged) {
@@ -185,7 +200,7 @@ func (b *Backup) dropLapsed(ctx context.Context, r *run, next *manifest) error {
 		for p := range l.partitions {
 			var kept []retainedValues
 			for _, v := range l.partitions[p].retained {
-				if v.since.hasLapsed(r.now, b.Retain) {
+				if r.ends(&v.since, b.Retain) {
 					continue
 				}
 				switch _, err := v.object.read(ctx, r.place); {

@@ -43,7 +43,7 @@ func (r *rig) age(place Place, by time.Duration) {
 	editor, err := openRun(r.Context(), place)
 	r.must(errors.Join(err, editor.begin(r.Context())))
 	ms := kt.Timestamp(by.Milliseconds())
-	back := func(m *moment) { m.local, m.signed = m.local-ms, m.signed-ms }
+	back := func(m *moment) { m.local, m.cluster = m.local-ms, m.cluster-ms }
 	for i := range editor.last.retainedLogs {
 		back(&editor.last.retainedLogs[i].since)
 	}
@@ -106,8 +106,28 @@ func TestAFastClockRemovesNoErasedValue(t *testing.T) {
 	r.backUp(r.fullJob(), place)
 	job := r.job()
 	job.Host = fastHost{}
-	if r.backUp(job, place); len(r.erasedValues(place)) != 1 {
+	if _, err := job.To(t.Context(), place); !errors.Is(err, errOverdue) || !maps.Equal(r.accounts(place), r.want) {
+		t.Errorf("the run gave %v, and has %d accounts", err, len(r.accounts(place)))
+	}
+	if len(r.erasedValues(place)) != 1 {
 		t.Error("the value has gone")
+	}
+}
+
+func TestAnErasedValueLapsesWhileTheLogSignsNothing(t *testing.T) {
+	t.Parallel()
+	r, place := startRig(t, local.Shape{Logs: 1}), Folder(t.TempDir())
+	r.backUp(r.job(), place)
+	r.must(r.erase("user1"))
+	r.must(r.cluster.Stop(t.Context(), r.cluster.Layout().Logs[0].Sequencers[0].Name))
+	job := r.fullJob()
+	job.Retain = time.Second
+	if r.backUp(job, place); !r.holds(place, secretOf("user1")) {
+		t.Fatal("the value was not retained")
+	}
+	time.Sleep(2 * job.Retain)
+	if r.backUp(job, place); r.holds(place, secretOf("user1")) {
+		t.Error("the value has outlasted its retention")
 	}
 }
 

@@ -25,7 +25,7 @@ type run struct {
 	last    manifest // of the backup that the root names, or zero
 	// found is the place's listing from just before the run first read the root.
 	found map[string]int64
-	// now is when the run began, and the time of the latest head that it has chosen.
+	// now is when the run began.
 	now moment
 	// committing says that the run has sent a root that names its own manifest. That may take effect even if the call failed.
 	committing bool

@@ -14,6 +14,7 @@ var Vitals = rpc.Method[rpc.None, Usage]{Name: "vitals", Foreign: true, Callers:
 type Usage struct {
 	PID      int       `json:"pid"`
 	Started  time.Time `json:"started"`
+	Clock    time.Time `json:"clock,omitzero"` // as it answers; release 0.7.0 does not say
 	Release  string    `json:"release"`
 	Ready    bool      `json:"ready"`
 	Data     string    `json:"data"`      // its folder
