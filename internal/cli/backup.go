@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -20,12 +21,14 @@ import (
 
 func (a *app) backupCommand() *cobra.Command {
 	var to string
+	var afresh bool
 	job := new(backup.Backup)
 	cmd := &cobra.Command{
 		Use: "backup --dir D --to PLACE", Short: "Copy the running cluster to a folder or a bucket, for a recovery", Args: cobra.NoArgs,
 		Long: `Copy every log as of a signed head, with the record of erasures and the operator's files. No secret is copied.
 
 A place holds one backup, and each run adds what has changed. A run that is killed leaves the last backup whole.
+The operator's folder remembers each place, and a run refuses one whose backup has gone, as when its volume is not mounted.
 An erasure may be a thief's, so an erased value stays in the place for at least 7 days, and only "recover --stolen" can bring it back.
 It is gone within 14 days, if a run succeeds every day.
 
@@ -38,9 +41,23 @@ A bucket needs an https AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCES
 			if err != nil {
 				return err
 			}
+			name, err := lastingName(to)
+			if err != nil {
+				return err
+			}
+			known, err := f.HasBackedUpTo(name)
+			if err == nil && known && !afresh {
+				err = refuseLostPlace(ctx, place, name)
+			}
+			if err != nil {
+				return err
+			}
 			shown := a.progress("")
 			job.Operator, job.Dir, job.Revision, job.Progress = operatorOf(f), f.Dir, f.Revision(), shown.Step
 			summary, err := job.To(ctx, place)
+			if begun, _ := backup.IsBegun(ctx, place); begun && !known { // a run that fails may have saved all the rest
+				err = errors.Join(err, f.NoteBackupPlace(name))
+			}
 			if shown.Done(); errors.Is(err, backup.ErrOtherHistory) {
 				return misbehaviour{err}
 			} else if err != nil {
@@ -53,6 +70,7 @@ A bucket needs an https AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCES
 		}),
 	}
 	cmd.Flags().StringVar(&to, "to", "", "the `place`: a folder, or s3://BUCKET/PREFIX")
+	cmd.Flags().BoolVar(&afresh, "new", false, "begin a new backup in a place that has lost the one which this folder made there")
 	cmd.Flags().BoolVar(&job.Full, "full", false, "copy all the data, and not only what the last backup lacks")
 	cmd.Flags().DurationVar(&job.Retain, "retain", backup.DefaultRetain, "how long the backup keeps erased values, and logs that have left the cluster file; 0 removes them all now")
 	cmd.Flags().StringArrayVar(&job.GiveUp, "give-up", nil, "delete the backup's copy of this `name`: a log that no longer has cells, or a file that the operator's folder no longer has; may be repeated")
@@ -62,6 +80,21 @@ A bucket needs an https AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCES
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
 	cmd.AddCommand(a.backupCheckCommand(), a.backupUnpackCommand())
 	return cmd
+}
+
+// lastingName returns a name for a place that does not depend on the working directory.
+func lastingName(place string) (string, error) {
+	if strings.HasPrefix(place, bucket.Scheme) {
+		return strings.TrimRight(place, "/"), nil
+	}
+	return filepath.Abs(place)
+}
+
+func refuseLostPlace(ctx context.Context, place backup.Place, name string) error {
+	if begun, err := backup.IsBegun(ctx, place); begun || err != nil {
+		return err
+	}
+	return fmt.Errorf("%s no longer has the backup that was made there. If its volume is not mounted, mount it. To begin another backup there, add --new", name)
 }
 
 func (a *app) backupCheckCommand() *cobra.Command {

@@ -48,6 +48,15 @@ func Unwritable(failure error) error {
 	return fmt.Errorf("%w: %w", errUnwritable, failure)
 }
 
+// IsBegun reports whether any run has begun in a place. It changes nothing.
+func IsBegun(ctx context.Context, place Place) (bool, error) {
+	_, err := place.Get(ctx, rootName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
 // Folder is a Place on a file system.
 type Folder string
 
