@@ -113,6 +113,7 @@ func ServeDonor(mux *rpc.Mux, current func() *Store, salvage func() *Salvage) {
 	give(mux, either, pageCall, donor.page)
 	give(mux, either, lengthCall, donor.length)
 	give(mux, either, vouchCall, vouch)
+	give(mux, either, confirmCall, confirm)
 	give(mux, either, entriesCall, donor.entries)
 	give(mux, either, feedCall, donor.feed)
 }

@@ -60,15 +60,20 @@ func (r *repair) handOver(ctx context.Context, have epoch.Range, names []string,
 
 // sizeOf returns the number of epochs that the folder may have of a partition.
 func (r *repair) sizeOf(p epoch.Partition, names []string) (kt.Size, error) {
-	size := max(1, r.Cursor().Epochs)
+	size, err := r.sizeOfCopy(p, names)
+	return max(size, r.Cursor().Epochs), err
+}
+
+// sizeOfCopy returns the number of epochs that a partition's own files have. That is 1 if they are damaged.
+func (r *repair) sizeOfCopy(p epoch.Partition, names []string) (kt.Size, error) {
 	c, err := r.shelf().openContent(p, names)
 	if errors.Is(err, ErrDamaged) {
-		return size, nil
+		return 1, nil
 	} else if err != nil {
 		return 0, err
 	}
 	defer c.close()
-	return max(size, c.size), nil
+	return max(1, c.size), nil
 }
 
 // holderIn returns the replica that a cell gives a partition to. One that was silent has nothing.
@@ -102,12 +107,17 @@ func errAwaitsHeir(p epoch.Partition, heir source, least kt.Size) error {
 // askToVouch fails unless the keeper of each claim bears it out, for a replica with some history.
 func (r *copier) askToVouch(ctx context.Context, own history, claims []claim, limit time.Duration) error {
 	for _, c := range joinClaims(claims) {
-		q := &vouchRequest{part: c.part, least: c.least, history: own}
-		if _, err := vouchCall.Call(rpc.WhileHeard(ctx, limit), r.Net, c.keeper.name, q, cloneLimit); err != nil {
+		if err := r.ask(ctx, vouchCall, own, c, limit); err != nil {
 			return fmt.Errorf("it keeps partition %d until %s finds its copy sound: %w", c.part.First, c.keeper.name, err)
 		}
 	}
 	return nil
+}
+
+func (r *copier) ask(ctx context.Context, call rpc.Method[vouchRequest, rpc.None], own history, c claim, limit time.Duration) error {
+	q := &vouchRequest{part: c.part, least: c.least, history: own}
+	_, err := call.Call(rpc.WhileHeard(ctx, limit), r.Net, c.keeper.name, q, cloneLimit)
+	return err
 }
 
 // dropOutside leaves the store only some of its partitions. The manifest commits that, and the next

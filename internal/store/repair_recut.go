@@ -111,21 +111,29 @@ func (r *repair) gains() (partitions []epoch.Partition) {
 }
 
 // abandonGains gives back the room that an attempt took, if that was not enough, so that the change can be taken back.
-// Those copies are in no store, so nobody has counted on them, and each stays unless a donor still has it.
+// Those copies are in no store, so nobody has counted on them, and each stays unless a donor has just found its own sound.
 func (r *repair) abandonGains(ctx context.Context) error {
 	if r.wanted == 0 || len(r.gained) == 0 {
 		return nil
 	}
-	donors := r.donors.survey(ctx, r.peers())
 	names, err := ownFiles(r.disk)
 	if err != nil {
 		return err
 	}
-	var files []string
+	var copies []claim
 	for _, p := range r.gained {
-		if slices.ContainsFunc(donors, func(s source) bool { return s.lends(p) }) {
-			files = append(files, PartitionFiles(p, names)...)
+		if len(PartitionFiles(p, names)) == 0 {
+			continue
 		}
+		least, err := r.sizeOfCopy(p, names)
+		if err != nil {
+			return err
+		}
+		copies = append(copies, claim{part: p.Range(), least: least})
+	}
+	var files []string
+	for _, c := range r.confirmedElsewhere(ctx, copies) {
+		files = append(files, PartitionFiles(c.part.First, names)...)
 	}
 	length, err := lengthOf(r.disk, files)
 	if err != nil {
@@ -133,6 +141,25 @@ func (r *repair) abandonGains(ctx context.Context) error {
 	}
 	r.wanted += length
 	return remove(r.disk, files...)
+}
+
+// confirmedElsewhere returns those of some copies, of one partition each, that a donor confirms.
+func (r *repair) confirmedElsewhere(ctx context.Context, copies []claim) (confirmed []claim) {
+	own := historyOf(r.Head(), r.Cursor(), r.Chain())
+	for _, donor := range r.donors.survey(ctx, r.peers()) {
+		var claims []claim
+		for _, c := range copies {
+			if donor.has(c.part, c.least) && !slices.Contains(confirmed, c) {
+				claims = append(claims, claim{donor, c.part, c.least})
+			}
+		}
+		for _, run := range joinClaims(claims) {
+			if r.ask(ctx, confirmCall, own, run, longestVouch) == nil {
+				confirmed = append(confirmed, slices.DeleteFunc(slices.Clone(copies), func(c claim) bool { return !run.part.Covers(c.part) })...)
+			}
+		}
+	}
+	return confirmed
 }
 
 // journalIsInTheWay reports whether a gain has lacked room beside a journal whose changes are not yet saved. A replica

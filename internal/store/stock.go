@@ -53,7 +53,12 @@ func (s *stock) lends(p epoch.Partition) bool {
 
 // offers reports whether it claims to keep some partitions, with so many epochs.
 func (s *stock) offers(part epoch.Range, epochs kt.Size) bool {
-	return s.keeps.Covers(part) && s.epochs >= epochs && !slices.ContainsFunc(s.lacks, part.Contains)
+	return s.keeps.Covers(part) && s.has(part, epochs)
+}
+
+// has reports whether it claims to hold some partitions, with so many epochs.
+func (s *stock) has(part epoch.Range, epochs kt.Size) bool {
+	return s.held.Covers(part) && s.epochs >= epochs && !slices.ContainsFunc(s.lacks, part.Contains)
 }
 
 // source is a replica that has said what it has.

@@ -16,6 +16,10 @@ import (
 // has open: it opens its folder afresh, as a restart would, and checks them as Check does.
 var vouchCall = rpc.Method[vouchRequest, rpc.None]{Name: "clone-vouch", Callers: replicas}
 
+// A donor confirms partitions in the same way, for a replica that is about to discard copies which are in no store. The donor
+// may be giving them up, since it drops nothing until a store of their new holder has vouched.
+var confirmCall = rpc.Method[vouchRequest, rpc.None]{Name: "clone-confirm", Callers: replicas}
+
 const (
 	// vouchShare is the part of a replica's partitions that one call covers. Their changes take memory beyond its budget.
 	vouchShare   = 8
@@ -58,6 +62,19 @@ func vouch(d donor, q *vouchRequest) (*rpc.None, error) {
 	if !have.offers(q.part, q.least) {
 		return nil, errors.New("it does not keep that much")
 	}
+	return checkAfresh(d, have, q)
+}
+
+func confirm(d donor, q *vouchRequest) (*rpc.None, error) {
+	have := d.stock()
+	if !have.has(q.part, q.least) {
+		return nil, errors.New("it does not have that much")
+	}
+	return checkAfresh(d, have, q)
+}
+
+// checkAfresh fails unless a replica's folder bears out what the replica claims to have, and what another asks.
+func checkAfresh(d donor, have *stock, q *vouchRequest) (*rpc.None, error) {
 	check := func() error {
 		found, err := d.reopen(q.part)
 		if err != nil {
