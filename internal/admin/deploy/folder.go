@@ -120,6 +120,10 @@ func (f *Folder) takeUp() (changed bool, _ error) {
 		return false, stale
 	}
 	f.config.Store(next)
+	now.credentials.Supersede(next.credentials)
+	for log, instance := range now.instances { // one that has lost its keys still follows its server's authorities
+		instance.Supersede(cmp.Or(next.instances[log], next.credentials))
+	}
 	for _, before := range now.Layout.Nodes() {
 		if after := f.Node(before.Name); after != nil && after.Address != before.Address { // the former machine may still run
 			f.net.Forget(before.Name)

@@ -23,17 +23,22 @@ func issued(leaf *x509.Certificate) time.Time { return leaf.NotBefore.Add(backda
 // time that has surely come, at which the later of the two certificates was issued.
 func (c *Credentials) verifyWithoutClock(name string, usage x509.ExtKeyUsage) func(tls.ConnectionState) error {
 	return func(state tls.ConnectionState) error {
-		leaf, endorsements := state.PeerCertificates[0], x509.NewCertPool()
-		for _, endorsement := range state.PeerCertificates[1:] {
-			endorsements.AddCert(endorsement)
-		}
+		leaf := state.PeerCertificates[0]
 		reached := slices.MaxFunc([]time.Time{issued(leaf), issued(c.Certificate.Leaf)}, time.Time.Compare)
-		options := x509.VerifyOptions{Roots: c.roots, Intermediates: endorsements, DNSName: name, KeyUsages: []x509.ExtKeyUsage{usage}, CurrentTime: reached}
+		options := x509.VerifyOptions{Roots: c.roots, Intermediates: endorsementsIn(state.PeerCertificates), DNSName: name, KeyUsages: []x509.ExtKeyUsage{usage}, CurrentTime: reached}
 		if _, err := leaf.Verify(options); err != nil {
 			return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
 		}
 		return c.checkPeer(leaf)
 	}
+}
+
+func endorsementsIn(chain []*x509.Certificate) *x509.CertPool {
+	endorsements := x509.NewCertPool()
+	for _, endorsement := range chain[1:] {
+		endorsements.AddCert(endorsement)
+	}
+	return endorsements
 }
 
 // checkPeer lets a holder whose certificate seems to have expired meet only the sequencers of its log.

@@ -6,17 +6,21 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"keyferry.example/keyferry/internal/layout"
 )
 
 // Credentials are one holder's certificate and key, and the authorities that it trusts.
-// They never change: a rotation replaces them, and takes effect on new connections.
+// They never change: a rotation replaces them, and tells the connections that they opened. See Supersede.
 type Credentials struct {
 	Identity    layout.Identity
 	Certificate tls.Certificate
 	roots       *x509.CertPool
+
+	successor  atomic.Pointer[Credentials]
+	superseded chan struct{} // closed once successor is set
 }
 
 // ParseCredentials reads what Authority.Issue and Authority.Certificate returned.
@@ -31,7 +35,7 @@ func ParseCredentials(pair, authorities []byte) (*Credentials, error) {
 		return nil, errors.New("no authority's certificate was found")
 	}
 	identity, err := Identify(certificate.Leaf)
-	c := &Credentials{identity, certificate, roots}
+	c := &Credentials{Identity: identity, Certificate: certificate, roots: roots, superseded: make(chan struct{})}
 	options := x509.VerifyOptions{Roots: roots}
 	if c.doubtsClock() {
 		options.CurrentTime = issued(certificate.Leaf)

@@ -66,6 +66,8 @@ type Client struct {
 	// A node's next call would find the name known, but a command may make only one.
 	AwaitNames bool
 
+	credentials func() *pki.Credentials // nil unless its TLS is mutual
+
 	reach    Reach
 	shares   bool     // its methods share connections, except to the nodes in unshared
 	unshared sync.Map // has each node whose last handshake agreed on unsharedProtocol
@@ -117,7 +119,7 @@ func NewClient(credentials func() *pki.Credentials, address func(node string) st
 		config.NextProtos = protocols
 		return address(node), config
 	})
-	c.LongestPause, c.Idle, c.shares = nodePause, nodeIdle, true
+	c.LongestPause, c.Idle, c.shares, c.credentials = nodePause, nodeIdle, true, credentials
 	return c
 }
 
@@ -308,6 +310,10 @@ func (c *Client) promote(l *link) {
 }
 
 func (c *Client) dial(to destination) (*session, error) {
+	var credentials *pki.Credentials
+	if c.credentials != nil {
+		credentials = c.credentials() // before reach, so these are no newer than the ones that check the node
+	}
 	address, config := c.reach(to.node)
 	if address == "" {
 		return nil, errors.New("no such node")
@@ -326,7 +332,11 @@ func (c *Client) dial(to destination) (*session, error) {
 		conn.Abort()
 		return nil, describe(err)
 	}
-	protocol := conn.ConnectionState().NegotiatedProtocol
+	protocol, peer := conn.ConnectionState().NegotiatedProtocol, conn.ConnectionState().PeerCertificates
+	if credentials != nil && credentials.HasDropped(peer) { // since the dial began
+		conn.Abort()
+		return nil, errDropped
+	}
 	shared := c.shares && protocol != unsharedProtocol
 	if shared {
 		c.unshared.Delete(to.node)
@@ -335,7 +345,7 @@ func (c *Client) dial(to destination) (*session, error) {
 		conn.Abort()
 		return nil, errUnshared
 	}
-	s := &session{stream: newStream(conn, new(tally), 0, c.Gather > 0), client: c, calls: map[uint32]*waiter{}}
+	s := &session{stream: newStream(conn, new(tally), 0, c.Gather > 0), client: c, calls: map[uint32]*waiter{}, credentials: credentials, peer: peer}
 	s.quick, s.slow = newPace(c.Gather), newPace(slowHold*c.Gather)
 	if c.Decoder != nil {
 		s.decode = c.Decoder()

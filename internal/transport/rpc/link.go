@@ -94,6 +94,9 @@ func (l *link) keep(dialled func()) {
 			if l.client.Lifetime > 0 {
 				go l.client.replaceInTime(l, s)
 			}
+			if s.credentials != nil {
+				go l.followRotation(s)
+			}
 			err = s.run()
 			if stop(); !l.lose(s, err) {
 				return

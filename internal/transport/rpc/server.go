@@ -61,8 +61,11 @@ func (s *Server) Drain(ctx context.Context) { s.dispatcher.Drain(ctx) }
 func (s *Server) converse(ctx context.Context, raw net.Conn, unproven *idlers.Set) error {
 	defer unproven.Remove(raw)
 	limitUnsent(raw)
+	ctx, end := context.WithCancel(ctx)
+	defer end()
+	var credentials *pki.Credentials
 	conn := tlsconn.Server(host.Prompt(raw), &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		_, credentials := s.callee(pki.Dialled(hello.ServerName))
+		_, credentials = s.callee(pki.Dialled(hello.ServerName))
 		config := credentials.Accepting()
 		config.NextProtos = protocols
 		return config, nil
@@ -70,6 +73,10 @@ func (s *Server) converse(ctx context.Context, raw net.Conn, unproven *idlers.Se
 	return s.dispatcher.converse(ctx, conn, true, func(method string) (Clerk, error) {
 		unproven.Remove(raw)
 		state := conn.ConnectionState()
+		if credentials.HasDropped(state.PeerCertificates) { // since the handshake began
+			return nil, errDropped
+		}
+		go endOnceDropped(ctx, credentials, state.PeerCertificates, end)
 		caller, err := pki.Identify(state.PeerCertificates[0])
 		if err == nil && s.Heard != nil {
 			s.Heard(caller.Name)

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"sync"
@@ -10,6 +11,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/platform/pki"
 )
 
 // maxBacklog bounds what a client queues of one method for a peer that reads slowly.
@@ -32,6 +34,9 @@ type session struct {
 	*stream
 	client *Client
 	decode func([]byte) []byte // see Client.Decoder
+
+	credentials *pki.Credentials // that it was opened with, if its TLS is mutual
+	peer        []*x509.Certificate
 
 	answers     atomic.Int64 // including those to calls that were given up
 	quick, slow *pace        // nil if every call leaves at once
