@@ -56,13 +56,17 @@ func (OS) Wait(ctx context.Context, done <-chan struct{}, limit time.Duration) e
 	}
 }
 
-// Dir is the Disk in an existing folder of the real file system.
+// Dir is the Disk in an existing folder of the real file system. It follows its path at each call, so a
+// process that keeps using a folder must Hold it instead.
 type Dir string
 
 func (d Dir) path(name string) string { return filepath.Join(string(d), name) }
 
 func (d Dir) open(name string, flags int) (File, error) {
-	f, err := os.OpenFile(d.path(name), os.O_RDWR|flags, 0o600)
+	return asFile(os.OpenFile(d.path(name), os.O_RDWR|flags, 0o600))
+}
+
+func asFile(f *os.File, err error) (File, error) {
 	if err != nil {
 		return nil, err
 	}
@@ -72,8 +76,17 @@ func (d Dir) open(name string, flags int) (File, error) {
 // Open implements Disk.
 func (d Dir) Open(name string) (File, error) { return d.open(name, 0) }
 
-// Create implements Disk. It unlinks the old file, whose readers must not see it shrink.
-func (d Dir) Create(name string) (File, error) {
+// Create implements Disk.
+func (d Dir) Create(name string) (File, error) { return createAnew(d, name) }
+
+// osFolder is a Disk of the real file system.
+type osFolder interface {
+	Disk
+	open(name string, flags int) (File, error)
+}
+
+// createAnew unlinks the old file, whose readers must not see it shrink.
+func createAnew(d osFolder, name string) (File, error) {
 	if err := d.Remove(name); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
@@ -89,13 +102,16 @@ func (d Dir) Remove(name string) error { return os.Remove(d.path(name)) }
 // List implements Disk.
 func (d Dir) List() ([]string, error) {
 	entries, err := os.ReadDir(string(d))
-	var names []string
+	return regularFiles(entries), err
+}
+
+func regularFiles(entries []os.DirEntry) (names []string) {
 	for _, entry := range entries {
 		if entry.Type().IsRegular() {
 			names = append(names, entry.Name())
 		}
 	}
-	return names, err
+	return names
 }
 
 // Sync implements Disk.

@@ -9,13 +9,7 @@ import (
 type ReadOnlyDir struct{ Dir }
 
 // Open implements Disk.
-func (d ReadOnlyDir) Open(name string) (File, error) {
-	f, err := os.Open(d.path(name))
-	if err != nil {
-		return nil, err
-	}
-	return &osFile{File: f}, nil
-}
+func (d ReadOnlyDir) Open(name string) (File, error) { return asFile(os.Open(d.path(name))) }
 
 // Create implements Disk.
 func (ReadOnlyDir) Create(string) (File, error) { return nil, fs.ErrPermission }

@@ -46,6 +46,7 @@ type EdgeOptions struct {
 // edgeProcess is an edge, and the files that it takes up while it runs.
 type edgeProcess struct {
 	EdgeOptions
+	held        holdings
 	dir         string
 	edge        *edge.Edge
 	file        atomic.Pointer[deploy.Edge]
@@ -68,6 +69,10 @@ func RunEdge(ctx context.Context, dir string, o EdgeOptions) error {
 		return errors.New("the edge needs an address for phones: give --listen HOST:PORT")
 	}
 	if err := os.MkdirAll(p.Data, 0o700); err != nil { // unlike a node's, it holds nothing that could be missed
+		return err
+	}
+	defer p.held.close()
+	if _, err := p.held.open(p.Data); err != nil {
 		return err
 	}
 	lock, err := Lock(p.Data)
@@ -149,6 +154,7 @@ func (p *edgeProcess) run(stop context.Context, metrics *prometheus.Registry) er
 	}
 	tasks.Go(func() error { return server.Serve(listener) })
 	tasks.Go(func() error { p.reload(ctx); return nil })
+	tasks.Go(func() error { return p.held.watch(ctx) })
 	p.Logger.Info("started", "role", "edge", "address", listener.Addr().String(), "metrics", p.Metrics)
 	select {
 	case <-stop.Done():

@@ -33,11 +33,15 @@ func (c *closers) Close() error {
 }
 
 // takeFolder makes a folder if need be, and locks and claims it. An empty path gives a nil disk.
-func takeFolder(path string, cluster *layout.Cluster, owner *layout.Node, held *closers) (host.Disk, error) {
+func takeFolder(path string, cluster *layout.Cluster, owner *layout.Node, held *holdings) (host.Disk, error) {
 	if path == "" {
 		return nil, nil
 	}
 	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, err
+	}
+	folder, err := held.open(path)
+	if err != nil {
 		return nil, err
 	}
 	lock, err := Lock(path)
@@ -45,28 +49,26 @@ func takeFolder(path string, cluster *layout.Cluster, owner *layout.Node, held *
 		return nil, err
 	}
 	held.add(func() { lock.Close() })
-	return host.Dir(path), cmp.Or(Claim(path, cluster, owner), deploy.Flush(filepath.Dir(path)))
+	return folder, cmp.Or(Claim(path, cluster, owner), deploy.Flush(filepath.Dir(path)))
 }
 
 // prepareStore takes a replica's second folder, and refuses a conversion that would not fit before anything else is written.
-func (n *node) prepareStore(held *closers) error {
+func (n *node) prepareStore() (err error) {
 	if n.self.Role != layout.Replica {
 		return nil
 	}
-	lock, err := TakeOverflow(n.Data, n.folder, n.self)
-	if err != nil {
+	if n.overflow, err = takeOverflow(n.data, n.folder, n.self, n.held); err != nil {
 		return err
 	}
-	held.add(func() { lock.Close() })
 	return store.CheckRoomToConvert(n.disk())
 }
 
 // disk returns the node's data folder. A replica's may continue on a second volume.
 func (n *node) disk() host.Disk {
-	if n.self.Role == layout.Replica {
-		return store.Folder(n.Data)
+	if n.overflow != nil {
+		return store.TwoFolders(n.data, n.overflow)
 	}
-	return host.Dir(n.Data)
+	return n.data
 }
 
 func (n *node) mirrorOf(self *layout.Node) string { return MirrorFolder(n.mirror, self) }
@@ -81,6 +83,9 @@ func MirrorFolder(mirrorData string, self *layout.Node) string {
 
 // deleteInstance implements shared.Options.Delete.
 func (n *node) deleteInstance(self *layout.Node) error {
+	if err := n.data.Check(); err != nil {
+		return err
+	}
 	data := deploy.InstanceData(n.Data, self.Log)
 	return errors.Join(n.deleteFolder(data, self), n.deleteFolder(n.mirrorOf(self), self), MarkStopped(data, false))
 }

@@ -17,6 +17,9 @@ import (
 
 // checkFolders implements role.Env.CheckFolders.
 func (n *node) checkFolders() error {
+	if err := n.held.check(); err != nil {
+		return err
+	}
 	return checkFolders(n.folder.Layout(), n.self, n.Data, n.mirror, n.folder.FormerFolders(n.self.Name))
 }
 

@@ -35,7 +35,7 @@ func TestAReplicaConfirmsNoErasureBesideFilesThatItDoesNotUse(t *testing.T) {
 	cluster := &layout.Cluster{Logs: []*layout.Log{{Name: "old"}}}
 	check := func() error { return checkFolders(cluster, self, data, "", []string{former, data, passedOn}) }
 	neighbour := &layout.Node{Identity: layout.Identity{Name: "b-1", Role: layout.Replica, Log: "old"}}
-	if err := errors.Join(pair(data, second, filepath.Join(data, store.OverflowFolder)),
+	if err := errors.Join(pair(mustHold(t, data), mustHold(t, second), filepath.Join(data, store.OverflowFolder)),
 		Claim(former, cluster, self), Claim(passedOn, cluster, neighbour), durable.Save(filepath.Join(passedOn, shardFile), nil),
 		durable.Save(filepath.Join(data, shardFile), nil), durable.Save(filepath.Join(second, shardFile), nil)); err != nil {
 		t.Fatal(err)

@@ -19,13 +19,17 @@ func lockPath(data string) string { return filepath.Join(data, "lock", "lock") }
 func Lock(data string) (io.Closer, error) {
 	path := lockPath(data)
 	if err := os.Mkdir(filepath.Dir(path), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
-		return nil, fmt.Errorf("the data folder must exist, even if it is empty: %w", err)
+		return nil, errNoDataFolder(err)
 	}
 	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
 	return hold(data, f, unix.F_WRLCK)
+}
+
+func errNoDataFolder(cause error) error {
+	return fmt.Errorf("the data folder must exist, even if it is empty: %w", cause)
 }
 
 // lockToRead is Lock, but writes nothing. A folder that no node has ever run on has no lock to take.

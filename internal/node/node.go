@@ -61,6 +61,9 @@ type node struct {
 	memory  int64  // the most that it has been given
 	mirror  string // the cluster file's mirror_data, as it was at the start
 
+	held           *holdings
+	data, overflow *host.Held // the second is nil unless the node is a replica that has one
+
 	scheduler *admission.Scheduler
 	mux       *rpc.Mux
 	peers     *rpc.Server
@@ -82,7 +85,10 @@ func Run(ctx context.Context, nodeDir string, o Options) error {
 	if deploy.IsEdge(nodeDir) {
 		return RunEdge(ctx, nodeDir, EdgeOptions{Data: o.Data, Memory: o.MemoryLimit, Linger: o.Linger, Logger: o.Logger})
 	}
-	folder, err := deploy.OpenNodeFolder(nodeDir, cmp.Or(o.Data, deploy.Data(nodeDir)))
+	held, dataDir := new(holdings), cmp.Or(o.Data, deploy.Data(nodeDir))
+	defer held.close()
+	data, errData := held.open(dataDir) // before anything is read from it
+	folder, err := deploy.OpenNodeFolder(nodeDir, dataDir)
 	if err != nil {
 		return err
 	}
@@ -90,7 +96,10 @@ func Run(ctx context.Context, nodeDir string, o Options) error {
 	n, err := newNode(folder, o)
 	if err != nil {
 		return err
+	} else if errData != nil {
+		return errNoDataFolder(errData)
 	}
+	n.held, n.data = held, data
 	lock, err := Lock(n.Data)
 	if err != nil {
 		return err
@@ -102,20 +111,18 @@ func Run(ctx context.Context, nodeDir string, o Options) error {
 	if err := refuseSuperseded(n.Data); err != nil {
 		return err
 	}
-	held := new(closers)
-	defer held.close()
-	if err := n.prepareStore(held); err != nil {
+	if err := n.prepareStore(); err != nil {
 		return err
 	}
 	if err := deploy.Flush(n.Data); err != nil { // a new log's first files were copied here, not written
 		return err
 	}
-	n.noteTrouble(folder.KeepIn(n.Data))
+	n.noteTrouble(folder.KeepIn(data))
 	if folder.Credentials().Untimely() {
 		n.Logger.Warn("this machine's clock is outside the life of the node's certificate: set the clock, or rotate the certificates")
 	}
 	n.limitRuntime()
-	if err := n.assemble(held); err != nil {
+	if err := n.assemble(); err != nil {
 		return err
 	}
 	return n.run(ctx)
@@ -142,10 +149,10 @@ func newNode(folder *deploy.Folder, o Options) (*node, error) {
 	}, nil
 }
 
-func (n *node) assemble(held *closers) (err error) {
+func (n *node) assemble() (err error) {
 	var mirror host.Disk
 	if !n.self.IsShared() { // each instance takes its own
-		if mirror, err = takeFolder(n.mirrorOf(n.self), n.folder.Layout(), n.self, held); err != nil {
+		if mirror, err = takeFolder(n.mirrorOf(n.self), n.folder.Layout(), n.self, n.held); err != nil {
 			return err
 		}
 	}
@@ -212,11 +219,11 @@ func (n *node) run(stop context.Context) error {
 }
 
 func (n *node) runRole(ctx context.Context) error {
-	err := n.service.run(ctx)
+	err := n.held.run(ctx, n.service.run)
 	if ctx.Err() != nil && errors.Is(err, context.Canceled) {
 		return nil
 	}
-	return markIfSuperseded(n.Data, err)
+	return markIfSuperseded(n.data, err)
 }
 
 // open reports whether the process can take new callers, whatever the state of its role.

@@ -40,22 +40,37 @@ func overflowLink(data string) (link string, present bool) {
 // TakeOverflow locks and claims the second folder that a deployment gives a node, if any, and links the node's locked
 // data folder to it. It refuses a data folder that was last used with another.
 func TakeOverflow(data string, f *deploy.Folder, self *layout.Node) (io.Closer, error) {
-	folder := f.Resources(self.Name).Overflow
+	held := new(holdings)
+	first, err := held.open(data)
+	if err == nil {
+		_, err = takeOverflow(first, f, self, held)
+	}
+	if err != nil {
+		return nil, errors.Join(err, held.Close())
+	}
+	return held, nil
+}
+
+// takeOverflow is TakeOverflow for a data folder that is open. It returns the second folder, or nil if there is none.
+func takeOverflow(first *host.Held, f *deploy.Folder, self *layout.Node, held *holdings) (*host.Held, error) {
+	data, folder := first.Path, f.Resources(self.Name).Overflow
 	link, linked := overflowLink(data)
 	if target, _ := os.Readlink(link); linked && (folder == "" || target != folder) { // what is no link has no target
 		return nil, fmt.Errorf("%s has files in %s, which is not its overflow in the cluster file, so no erasure would reach them. Put the setting back, "+
 			"or move its tree-* files to %s and then remove %s", self.Name, cmp.Or(target, link), cmp.Or(folder, data), link)
 	} else if folder == "" {
-		return new(closers), nil
+		return nil, nil
 	}
+	second, errOpen := held.open(folder) // before the checks, so that they are of the folder that is used
 	var damage error
 	if linked {
 		if damage = checkPairing(data, link); damage != nil && !errors.Is(damage, durable.ErrDamaged) {
 			return nil, damage
 		}
-	} else if second, err := os.Stat(folder); err != nil { // a folder that the node made could be under a mount point
-		return nil, fmt.Errorf("the overflow of %s must exist: mount its volume, and make the folder there: %w", self.Name, err)
-	} else if first, _ := os.Stat(data); os.SameFile(first, second) { // the lock would not tell, since this process holds it
+	}
+	if errOpen != nil { // a folder that the node made could be under a mount point
+		return nil, fmt.Errorf("the overflow of %s must exist: mount its volume, and make the folder there: %w", self.Name, errOpen)
+	} else if len(otherFolders([]string{folder}, []string{data})) == 0 { // the lock would not tell, since this process holds it
 		return nil, fmt.Errorf("the overflow of %s is its data folder: name a folder on another volume", self.Name)
 	}
 	if err := refuseFiles(folder, store.IsOnlyInFirstFolder); err != nil {
@@ -65,41 +80,39 @@ func TakeOverflow(data string, f *deploy.Folder, self *layout.Node) (io.Closer, 
 	if err != nil {
 		return nil, err
 	}
+	held.add(func() { lock.Close() })
 	switch err = Claim(folder, f.Layout(), self); { // a store would delete another's shards as litter
 	case err != nil:
 	case !linked:
-		err = pair(data, folder, link)
+		err = pair(first, second, link)
 	case damage != nil:
-		err = pairAgain(data, folder, link, damage)
+		err = pairAgain(first, second, link, damage)
 	default:
 		err = deploy.Flush(folder) // it may have been copied here
 	}
-	if err != nil {
-		return nil, errors.Join(err, lock.Close())
-	}
-	return lock, nil
+	return second, err
 }
 
 // pair makes the link last, so a start after a crash begins again. The store deals with any shards that the folder has.
-func pair(data, folder, link string) error {
+func pair(data, second *host.Held, link string) error {
 	var p pairing
 	_, _ = rand.Read(p[:]) // which never fails
-	if err := errors.Join(deploy.Flush(folder), pairingFile.Save(host.Dir(folder), &p), pairingFile.Save(host.Dir(data), &p)); err != nil {
+	if err := errors.Join(deploy.Flush(second.Path), pairingFile.Save(second, &p), pairingFile.Save(data, &p)); err != nil {
 		return err
 	}
-	return errors.Join(os.Symlink(folder, link), host.Dir(data).Sync())
+	return errors.Join(os.Symlink(second.Path, link), data.Sync())
 }
 
 // pairAgain replaces a damaged pairing. The store's own check shows as well that the second folder has the data's files.
-func pairAgain(data, folder, link string, damage error) error {
-	_, err := store.Check(host.OS{}, store.ReadOnlyFolder(data), runtime.GOMAXPROCS(0))
+func pairAgain(data, second *host.Held, link string, damage error) error {
+	_, err := store.Check(host.OS{}, store.ReadOnlyFolder(data.Path), runtime.GOMAXPROCS(0))
 	if err != nil && !errors.Is(err, store.ErrNoStore) && !errors.Is(err, store.ErrBlanks) {
 		return fmt.Errorf("%w, and the store fails its check (%w). If the right volume is mounted, remove the link, and the replica repairs itself", damage, err)
 	}
-	if err := errors.Join(os.Remove(link), host.Dir(data).Sync()); err != nil {
+	if err := errors.Join(data.Remove(store.OverflowFolder), data.Sync()); err != nil {
 		return err
 	}
-	return pair(data, folder, link)
+	return pair(data, second, link)
 }
 
 // checkPairing fails unless a data folder's link leads to the folder that it was made for.

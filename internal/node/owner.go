@@ -60,6 +60,11 @@ func (o owner) describeTo(self owner) string {
 
 // Claim marks a locked data folder as a node's own. If it is another's, Claim fails and changes nothing.
 func Claim(data string, cluster *layout.Cluster, node *layout.Node) error {
+	folder, err := host.Hold(data) // so that the mark goes into the folder that was checked
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
 	if marked, err := checkOwner(data, cluster, node); marked || err != nil {
 		return err
 	}
@@ -67,7 +72,7 @@ func Claim(data string, cluster *layout.Cluster, node *layout.Node) error {
 	if mark.Role == layout.Lookup {
 		mark.Role = upgradedLookup
 	}
-	return ownerFile.Save(host.Dir(data), &mark)
+	return ownerFile.Save(folder, &mark)
 }
 
 // checkOwner fails if a folder is another node's, and otherwise reports whether it has the mark that Claim writes.

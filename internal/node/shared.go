@@ -52,7 +52,7 @@ func (n *node) sharedService(env *role.Env) *service {
 
 // open implements shared.Options.Open.
 func (s *sharedServer) open(self *layout.Node, source layout.Source) (_ *shared.Instance, err error) {
-	n, held := s.node, new(closers)
+	n, held := s.node, new(holdings)
 	defer func() {
 		if err != nil {
 			held.close()
@@ -66,7 +66,7 @@ func (s *sharedServer) open(self *layout.Node, source layout.Source) (_ *shared.
 	i := &instance{started: time.Now(), mux: s.newMux(self.Log), metrics: prometheus.NewRegistry()}
 	env := &role.Env{
 		Self: self.Identity, Host: host.OS{}, Net: timedNetwork{net}, Connect: net.Connect, Mux: i.mux, Layout: source, Logger: n.Logger.With("log", self.Log), Scheduler: n.scheduler.ForLog(self.Log),
-		CheckFolders: n.checkFolders, Revision: n.folder.Revision,
+		CheckFolders: func() error { return cmp.Or(held.check(), n.checkFolders()) }, Revision: n.folder.Revision,
 		Metrics: prometheus.WrapRegistererWith(prometheus.Labels{"node": self.Name, "log": self.Log}, i.metrics), TokenKeys: n.folder.NewTokenKeys(),
 	}
 	if env.Disk, err = takeFolder(deploy.InstanceData(n.Data, self.Log), source(), self, held); err != nil {
@@ -93,7 +93,7 @@ func (s *sharedServer) open(self *layout.Node, source layout.Source) (_ *shared.
 		}
 		s.running.Store(self.Log, i)
 		defer withdraw()
-		return i.run(ctx)
+		return held.run(ctx, i.run)
 	}}, nil
 }
 

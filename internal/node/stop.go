@@ -49,6 +49,9 @@ func (s *sharedServer) serveStop(ctx context.Context, q *Stop) (*rpc.None, error
 	if s.node.folder.Layout().Log(q.Log) == nil {
 		return nil, api.Errorf(api.Unavailable, "it does not know of log %q: copy its config/ to it", q.Log)
 	}
+	if err := s.node.data.Check(); err != nil {
+		return nil, err
+	}
 	err := MarkStopped(deploy.InstanceData(s.node.Data, q.Log), q.Stopped)
 	for err == nil && q.Stopped && s.Idle(q.Log) == "" {
 		err = host.Sleep(ctx, host.OS{}, 20*time.Millisecond)

@@ -18,11 +18,11 @@ import (
 var supersededFile = durable.File{Name: "superseded", Magic: "keyferry superseded 1\n"}
 
 // markIfSuperseded marks the data folder if that is why the role has ended, and returns the error to report.
-func markIfSuperseded(data string, ending error) error {
+func markIfSuperseded(data *host.Held, ending error) error {
 	if !errors.Is(ending, incarnation.ErrSuperseded) {
 		return ending
 	}
-	return errors.Join(errSuperseded(data), supersededFile.Save(host.Dir(data), &rpc.None{}))
+	return errors.Join(errSuperseded(data.Path), supersededFile.Save(data, &rpc.None{}))
 }
 
 // refuseSuperseded fails if the data folder has that mark.

@@ -12,10 +12,10 @@ import (
 
 func TestASupersededFolderIsRefusedUntilItsMarkIsRemoved(t *testing.T) {
 	data := t.TempDir()
-	if err := markIfSuperseded(data, io.EOF); !errors.Is(err, io.EOF) || refuseSuperseded(data) != nil {
+	if err := markIfSuperseded(mustHold(t, data), io.EOF); !errors.Is(err, io.EOF) || refuseSuperseded(data) != nil {
 		t.Fatalf("another failure gave %v, or marked the folder", err)
 	}
-	markIfSuperseded(data, incarnation.ErrSuperseded)
+	markIfSuperseded(mustHold(t, data), incarnation.ErrSuperseded)
 	if err := refuseSuperseded(data); !errors.Is(err, incarnation.ErrSuperseded) {
 		t.Errorf("the next start got %v", err)
 	}

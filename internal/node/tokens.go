@@ -14,7 +14,7 @@ func (n *node) newTokenSource() *token.Source {
 	return token.NewSource(token.SourceOptions{
 		Logger: n.Logger, Metrics: n.metrics, Memory: memoryPlan(n.folder.Resources(n.self.Name)).tokens(),
 		Load: func() ([]byte, error) { return os.ReadFile(path) },
-		Save: func(content []byte) error { return durable.Save(path, content) },
+		Save: func(content []byte) error { return durable.Update(n.data, token.ProviderKeysFile, content) },
 	})
 }
 

@@ -27,6 +27,9 @@ func ReadOnlyFolder(path string) host.Disk {
 	return withOverflow(path, func(path string) host.Disk { return host.ReadOnlyDir{Dir: host.Dir(path)} })
 }
 
+// TwoFolders is Folder for a data folder and an overflow folder that are open.
+func TwoFolders(data, overflow host.Disk) host.Disk { return twoFolders{data, overflow} }
+
 // withOverflow counts a link that leads nowhere, so that a missing volume stops the replica and starts no repair.
 func withOverflow(path string, disk func(string) host.Disk) host.Disk {
 	overflow := filepath.Join(path, OverflowFolder)

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/platform/pki"
 	"keyferry.example/keyferry/internal/transport/protocol"
@@ -29,7 +30,7 @@ type Folder struct {
 
 	reloading sync.Mutex
 	stamp     string       // of the files when they were last taken up
-	data      string       // see KeepIn
+	data      *host.Held   // see KeepIn
 	trouble   atomic.Value // a string; see Trouble
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/platform/durable"
 )
@@ -51,7 +52,7 @@ func OpenNodeFolder(dir, data string) (*Folder, error) {
 
 // KeepIn has the folder of a node record each revision that it takes up, from the present one on, in a data folder
 // that the node has locked and claimed. Like Reload, it fails if config/ cannot be taken up, and the node can go on.
-func (f *Folder) KeepIn(data string) error {
+func (f *Folder) KeepIn(data *host.Held) error {
 	f.reloading.Lock()
 	f.data = data
 	f.reloading.Unlock()
@@ -60,12 +61,14 @@ func (f *Folder) KeepIn(data string) error {
 }
 
 func (f *Folder) keep() error {
-	if f.data == "" {
+	if f.data == nil {
 		return nil
 	}
-	c, path := f.config.Load(), filepath.Join(f.data, keptFile)
-	if err := durable.Save(path, encode(&kept{Node: c.credentials.Identity, Manifest: c.manifestText, Authorities: string(c.authorities)})); err != nil {
+	c := f.config.Load()
+	record := encode(&kept{Node: c.credentials.Identity, Manifest: c.manifestText, Authorities: string(c.authorities)})
+	err := f.data.Within(filepath.Dir(keptFile), func(disk host.Disk) error { return durable.Update(disk, filepath.Base(keptFile), record) })
+	if err != nil {
 		return fmt.Errorf("revision %d is in force, but could not be recorded: %w", c.Revision, err)
 	}
-	return flushPath(f.data)
+	return nil
 }

@@ -14,6 +14,7 @@ import (
 	"strings"
 	"testing"
 
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/platform/durable"
 )
 
@@ -25,7 +26,15 @@ func start(t *testing.T, nodeDir string) *Folder {
 		t.Fatal(err)
 	}
 	t.Cleanup(f.Close)
-	_ = f.KeepIn(Data(nodeDir)) // as Trouble shows
+	if err := os.MkdirAll(Data(nodeDir), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	data, err := host.Hold(Data(nodeDir))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { data.Close() })
+	_ = f.KeepIn(data) // as Trouble shows
 	return f
 }
 

@@ -84,6 +84,14 @@ func ReadAll(disk host.Disk, name string) ([]byte, error) {
 	return content, ReadAt(file, name, content, 0)
 }
 
+// Update is Replace, unless the file has that content already.
+func Update(disk host.Disk, name string, content []byte) error {
+	if old, err := ReadAll(disk, name); err == nil && bytes.Equal(old, content) {
+		return nil
+	}
+	return Replace(disk, name, content)
+}
+
 // Save replaces a private file durably, unless it has that content already.
 func Save(path string, content []byte) error {
 	if old, err := os.ReadFile(path); err == nil && bytes.Equal(old, content) {
