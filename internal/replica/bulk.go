@@ -16,7 +16,7 @@ import (
 
 var errHeldBack = &api.Error{Code: api.Overloaded, Message: "the sequencers have no room for bulk writes", RetryAfter: resubmit}
 
-// bulkQueue takes a replica's bulk batches to the leader, in order of arrival and with one call under way. A call carries
+// bulkQueue takes a replica's batches of one class to the leader, in order of arrival and with one call under way. A call carries
 // all the batches that are waiting, so a slow or distant leader gets larger calls, and as many writes a second.
 //
 // After a refusal, the next call waits for the time that the leader has named, and has one batch. Each call

@@ -68,13 +68,9 @@ func (w *writer) submit(ctx context.Context, v *follow.View, changes []*change, 
 }
 
 func (w *writer) submitBatch(ctx context.Context, writes protocol.Writes, class protocol.WriteClass, deadline time.Duration) (kt.Size, error) {
-	send := func(writes protocol.Writes) (kt.Size, error) {
+	return w.batches[class].submit(ctx, writes, deadline, func(writes protocol.Writes) (kt.Size, error) {
 		return shownAt(follow.ToLeader(ctx, w.follower, protocol.SubmitUpdates, &protocol.Submission{Writes: writes, Class: class}, bulkSubmitLimit))
-	}
-	if class == protocol.BulkWrites {
-		return w.bulk.submit(ctx, writes, deadline, send)
-	}
-	return send(writes)
+	})
 }
 
 // sender makes one call to the leader, and returns the size of the first head that shows the fate of each write.

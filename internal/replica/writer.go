@@ -25,7 +25,7 @@ type writer struct {
 	fullAt       atomic.Uint64 // a size at which the log was full, or zero
 
 	updates         *host.Rounds[*proposal, kt.Size]
-	bulk            *bulkQueue
+	batches         map[protocol.WriteClass]*bulkQueue // apart, so that rows and erasures do not wait behind a move
 	precomputations precomputations
 
 	// hurriedUntil is the uptime until which rounds of updates take no rest. See submitRound.
@@ -42,7 +42,7 @@ func newWriter(n *node, reads *read.Path, o Options) (w *writer, err error) {
 	w = &writer{node: n, reads: reads, mostVersions: cmp.Or(o.MostVersions, protocol.MostVersions), sealers: n.env.Peers()}
 	w.gatePeers, w.gateCalls = n.env.Peers(), rpc.Class{Calls: mostLeftCalls, Timed: true}
 	w.precomputations.limit = int(o.Budget / precomputationShare / precomputationBytes)
-	w.bulk = newBulkQueue(n.env.Host)
+	w.batches = map[protocol.WriteClass]*bulkQueue{protocol.BulkWrites: newBulkQueue(n.env.Host), protocol.Unclassed: newBulkQueue(n.env.Host)}
 	w.updates = host.NewRounds(n.env.Host, w.submitRound)
 	w.updates.Rest = func(took time.Duration) time.Duration {
 		if n.env.Host.Uptime() < time.Duration(w.hurriedUntil.Load()) {
