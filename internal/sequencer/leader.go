@@ -22,6 +22,8 @@ const (
 	// paddingInterval is the least time between the epochs that pad a log before its seal. Each still
 	// waits for its votes.
 	paddingInterval = 4 * time.Millisecond
+	// signedPaddingInterval takes its place in a log with a signer, whose service may have a quota that other logs share.
+	signedPaddingInterval = 100 * time.Millisecond
 	// One reservation covers as much padding as takes paddingPerWait times its own wait, so that distant witnesses
 	// slow a seal little. Writes wait for the end of that padding, so it lasts at most longestPadding.
 	paddingPerWait, longestPadding = 8, 500 * time.Millisecond
@@ -50,6 +52,9 @@ type leader struct {
 	due     time.Duration // the uptime at which the open epoch is to end
 	ended   time.Duration // the uptime at which this leader last ended one, or took office
 	leapDue time.Duration // the uptime from which it follows clocks that are far ahead, or zero if they are not
+	// signerOutages counts the times that the signer has begun to fail during the padding, and signerFails says whether it still does.
+	signerOutages int
+	signerFails   bool
 	// heldBack says that the other nodes' clocks refused the last leap.
 	heldBack bool
 	// reserveWait is how long the witnesses last took, and epochTime how long the last epoch did without them.
@@ -126,10 +131,19 @@ func (l *leader) endEpoch(ctx context.Context) error {
 	place := slices.IndexFunc(l.env.Layout().Logs, func(other *layout.Log) bool { return other.Name == log.Name })
 	l.due, l.ended = uptime+untilPhase(timestamp, place, log.Period), uptime
 	if uint64(end.Position.Size()) < l.padTo.Load() || l.machine.view().Padding() {
-		l.due = uptime + min(log.Period, paddingInterval)
+		l.due = uptime + min(log.Period, l.paddingPause())
 	}
 	l.intake.ended(now.openBytes)
 	return nil
+}
+
+// paddingPause returns the least time between two epochs of padding. A signer's failure may be a quota's, so each outage doubles it.
+func (l *leader) paddingPause() time.Duration {
+	if l.signer == nil {
+		return paddingInterval
+	}
+	const mostDoublings = 4
+	return signedPaddingInterval << min(l.signerOutages, mostDoublings)
 }
 
 // withPadding adds to the end of an epoch the padding that its reservation is to cover.
@@ -138,7 +152,7 @@ func (l *leader) withPadding(now *view, end *state.End) state.Command {
 	if now.Padding() || target <= end.Position.Size() {
 		return end
 	}
-	epochs := kt.Size(min(paddingPerWait*l.reserveWait, longestPadding) / max(l.epochTime, paddingInterval))
+	epochs := kt.Size(min(paddingPerWait*l.reserveWait, longestPadding) / max(l.epochTime, l.paddingPause()))
 	return &state.EndAndPad{End: *end, Padding: min(epochs, target-end.Position.Size(), protocol.MaxPadding)}
 }
 

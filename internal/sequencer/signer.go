@@ -133,7 +133,10 @@ func (l *leader) decideAndSign(ctx context.Context, now *view, roots *state.Root
 		head.Signature = signature
 		return l.config.VerifyHead(head.Signed())
 	})
-	if err != nil {
+	if err != nil && !l.signerFails && uint64(head.Size()) < l.padTo.Load() {
+		l.signerOutages++
+	}
+	if l.signerFails = err != nil; l.signerFails {
 		return errors.Join(err, host.Sleep(ctx, l.env.Host, signRetryPause))
 	}
 	l.metrics.signWait.Observe((l.env.Host.Uptime() - began).Seconds())
