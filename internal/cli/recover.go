@@ -36,6 +36,7 @@ import (
 type recovering struct {
 	*app
 	to, archive, backup string
+	accepted            string
 	copies, heads, lost []string
 	erasures, off       []string
 	stolen, revive, dry bool
@@ -81,6 +82,7 @@ the abandoned logs out of local.toml. If the newest log is the one that died, "-
 	addAppsUpdatedFlag(cmd, &r.appsUpdated)
 	flags.BoolVar(&r.cancel, "cancel", false, "give up a recovery whose notice is not recorded, so that the old logs can run again")
 	flags.BoolVar(&r.revive, "revive", false, "keep a moved value although the previous log has erased it, if the erasure log has no record of that erasure")
+	flags.StringVar(&r.accepted, "accept-loss", "", "the `digest` that the command has printed with a list of accounts whose values it cannot restore; exactly those stay erased")
 	flags.BoolVar(&r.stolen, "stolen", false, "declare that a signing key was stolen; needs --head")
 	flags.BoolVar(&r.dry, "dry-run", false, "change nothing, and show where each log would end and what cannot be undone")
 	flags.StringVar(&r.archive, "out", "", "the `folder` of the archive, which phones poll (default D/"+deploy.ArchiveDir+")")
@@ -157,11 +159,6 @@ func (r *recovering) run(ctx context.Context, f *deploy.Folder, _ []string) erro
 		shown.Done()
 		return r.reopen(ctx, job)
 	}
-	if warning, err := r.trustedErasures(job); err != nil {
-		return err
-	} else if warning != "" {
-		fmt.Fprintln(r.log, warning)
-	}
 	outcome, err := r.fill(ctx, job)
 	if shown.Done(); err != nil {
 		return adviseOnCopies(err)
@@ -226,7 +223,7 @@ func adviseOnCopies(err error) error {
 // parse reads the flags, before anything is stopped.
 func (r *recovering) parse(ctx context.Context) (*recovery.Recovery, error) {
 	job := &recovery.Recovery{
-		Stolen: r.stolen, Lost: r.lost, Erasures: r.erasures, Revive: r.revive, Unwitnessed: r.unwitnessed, Gathered: r.gathered, IsOff: r.off,
+		Stolen: r.stolen, Lost: r.lost, Erasures: r.erasures, Revive: r.revive, Accepted: r.accepted, Unwitnessed: r.unwitnessed, Gathered: r.gathered, IsOff: r.off,
 		Copies: map[string][]recovery.Copy{}, Heads: map[string]recovery.Head{}, Revision: r.folder.Revision(),
 		State: host.Dir(r.path("")), Archive: cmp.Or(r.archive, filepath.Join(r.folder.Dir, deploy.ArchiveDir)),
 	}

@@ -38,11 +38,6 @@ func (r *recovering) preview(ctx context.Context, job *recovery.Recovery) (*dryR
 	if risk := r.strandedApps(); risk != "" {
 		run.Irreversible = append(run.Irreversible, risk)
 	}
-	if warning, err := r.trustedErasures(job); err != nil {
-		return nil, err
-	} else if warning != "" {
-		run.Irreversible = append(run.Irreversible, warning)
-	}
 	erasureLog := r.folder.ErasureLog(job.Operator)
 	if _, err := erasureLog.Gather(ctx, nil, false); err != nil {
 		return nil, err
@@ -68,25 +63,6 @@ func (r *recovering) preview(ctx context.Context, job *recovery.Recovery) (*dryR
 		return run, err
 	}
 	return run, r.folder.TryAsPhone(ctx, job.Target)
-}
-
-// trustedErasures warns of the erasures that a recovery from a theft takes on the folder's word. It returns "" if there
-// are none, or if the target has been filled.
-func (r *recovering) trustedErasures(job *recovery.Recovery) (string, error) {
-	if !r.stolen || r.filled() {
-		return "", nil
-	}
-	trusted, err := r.folder.ErasureLog(job.Operator).Trusted()
-	if err != nil || len(trusted) == 0 {
-		return "", err
-	}
-	labels := 0
-	for _, e := range trusted {
-		labels += e.Labels
-	}
-	return fmt.Sprintf("The recovery applies this folder's own erasures without asking (erasures: %d, labels: %d). The latest began at %s. "+
-		"If the thief could use this folder, list them with 'keyferry erasures', and run 'keyferry erasures --withdraw ID' for each of the thief's before the log is filled.",
-		len(trusted), labels, trusted[len(trusted)-1].Started.UTC().Format(time.RFC3339)), nil
 }
 
 // previewLocal finds what prepareLocal would stop, and whether the target runs already.

@@ -4,6 +4,8 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
+	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -35,8 +37,8 @@ func TestOnlyARecoveryFromATheftBringsBackWhatAThiefErased(t *testing.T) {
 			d.destroy("old-a")
 
 			d.says(1, `lack the current values of ["account-1"]`, "recover", "--backup", place, head, "--revive")
-			d.says(1, `for "account-1", and the erasure log has no such erasure`, "recover", "--backup", place, head, "--stolen")
-			d.run(0, "recover", "--backup", place, head, "--stolen", "--revive")
+			d.says(1, `for "account-1", and the erasure log has no such erasure`, "recover", "--backup", place, head, "--stolen", "--erasure=all")
+			d.run(0, "recover", "--backup", place, head, "--stolen", "--erasure=all", "--revive")
 			d.says(0, base64.StdEncoding.EncodeToString([]byte("imported key 1")), "lookup", "--json", "--device=contact", "account-1")
 			d.says(0, "was erased", "lookup", "--device=contact", "account-2")
 		})
@@ -61,31 +63,33 @@ func TestARecoveryInAMoveBringsBackWhatAThiefErasedInBothLogs(t *testing.T) {
 	d.run(0, "erase", fmt.Sprint("account-", stolen))
 	d.run(0, "backup", "--full", "--to", place)
 
-	d.run(0, "recover", "--backup", place, "--to=log3", "--stolen", "--revive", fmt.Sprint("--head=old=", trusted.Logs[0].Size), fmt.Sprint("--head=new=", trusted.Logs[1].Size))
+	d.run(0, "recover", "--backup", place, "--to=log3", "--stolen", "--erasure=all", "--revive", fmt.Sprint("--head=old=", trusted.Logs[0].Size), fmt.Sprint("--head=new=", trusted.Logs[1].Size))
 	for i := range stolen {
 		d.says(0, fmt.Sprintf(`"imported key %d"`, i), "lookup", "--allow-reverted", "--device=contact", fmt.Sprint("account-", i))
 	}
 	d.says(0, "was erased", "lookup", "--device=contact", fmt.Sprint("account-", stolen))
 }
 
-// The thief erases an account from the operator's own folder, whose records a recovery trusts.
-func TestARecoveryFromATheftCountsTheErasuresThatItWillApplyUnasked(t *testing.T) {
+// The thief erases two accounts from the operator's own folder. No backup has the value of the second.
+func TestARecoveryFromATheftLeavesErasedOnlyWhatTheOperatorNames(t *testing.T) {
 	d, place := startRecoveryDrill(t), t.TempDir()
-	var trusted backup.Summary
-	d.must(json.Unmarshal([]byte(d.run(0, "backup", "--json", "--to", place)), &trusted))
-	command := []string{"recover", "--backup", place, "--stolen", fmt.Sprint("--head=old=", trusted.Logs[0].Size)}
-	dry := append(slices.Clip(command), "--dry-run")
-	if out := d.run(0, dry...); strings.Contains(out, "--withdraw") {
-		t.Errorf("with no erasure, the dry run says:\n%s", out)
-	}
-	d.run(0, "erase", "account-1")
-	thiefs := regexp.MustCompile(`\d{8}T[\d.]+Z-\w+`).FindString(d.run(0, "erasures"))
+	d.run(0, "backup", "--to", place)
+	head := fmt.Sprint("--head=old=", d.phone("alice", "alice").update("1").lookUp("alice").Size)
+	command := []string{"recover", "--backup", place, "--stolen", head}
+	both := filepath.Join(t.TempDir(), "labels")
+	d.must(os.WriteFile(both, []byte(`{"label": "account-1"}`+"\n"+`{"label": "alice"}`), 0o600))
+	d.run(0, "erase", "--file", both)
 	d.run(0, "erase", "account-2")
-	d.says(0, "(erasures: 2, labels: 2)", dry...)
-	d.says(0, "keyferry erasures --withdraw ID", dry...)
+	ids := regexp.MustCompile(`\d{8}T[\d.]+Z-\w+`).FindAllString(d.run(0, "erasures"), -1)
+	thiefs, own := slices.Min(ids), slices.Max(ids)
+	d.run(0, "backup", "--to", place)
+	d.says(1, thiefs+` are ["account-1" "alice"]`, command...)
 
 	d.run(0, "erasures", "--withdraw", thiefs)
-	d.says(0, "(erasures: 1, labels: 1)", append(command, "--revive")...)
+	d.says(1, "--erasure "+own, command...)
+	command = append(command, "--erasure", own)
+	d.says(1, `lack the current values of ["alice"]`, append(command, "--accept-loss=another")...)
+	d.run(0, append(command, strings.Fields(regexp.MustCompile(`--accept-loss \w+`).FindString(d.run(1, command...)))...)...)
 	d.says(0, `"imported key 1"`, "lookup", "--allow-reverted", "--device=contact", "account-1")
 	d.says(0, "was erased", "lookup", "--device=contact", "account-2")
 }

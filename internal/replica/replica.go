@@ -161,6 +161,7 @@ func (r *Replica) handle(mux *rpc.Mux) {
 	protocol.ProveSeal.Handle(mux, r.proveSeal)
 	protocol.Leaves.Handle(mux, r.serveLeaves)
 	protocol.ListLabels.Handle(mux, r.serveListLabels)
+	protocol.ListErased.Handle(mux, r.serveListErased)
 	protocol.HashLabels.Handle(mux, r.serveHashLabels)
 	store.ExportCall.Handle(mux, r.serveExport)
 	store.ExportAsHeldCall.Handle(mux, r.serveExportAsHeld)

@@ -190,23 +190,6 @@ func (t *Log) Gather(ctx context.Context, folders []host.Disk, stolen bool) (who
 	return t.addOthers(ctx, folders, stolen)
 }
 
-// Trusted lists the erasures that a recovery from a theft applies without asking, oldest first. Those are the folder's own
-// that some log took and that have not been withdrawn, so it asks no node.
-func (t *Log) Trusted() ([]Entry, error) {
-	own, err := t.own()
-	if err != nil {
-		return nil, err
-	}
-	c, err := t.folder.erasureLogCipher()
-	if err != nil {
-		return nil, err
-	}
-	index, err := indexSet(c, own, func(record *erasureLogRecord, _ []byte) sourced { return sourced{record, true, false} })
-	return slices.DeleteFunc(index.List(nil), func(e Entry) bool {
-		return e.Withdrawn || !e.Complete && !slices.ContainsFunc(e.Logs, func(l operator.LogErasure) bool { return l.Size > 0 })
-	}), err
-}
-
 // Browse is Gather for a listing, which matches no label. So it needs no entry's key, and passes over files that are no entry.
 func (t *Log) Browse(ctx context.Context) (whole bool, err error) {
 	keys, err := t.folder.erasureLogKeys()

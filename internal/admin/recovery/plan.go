@@ -28,6 +28,7 @@ type plan struct {
 	filling   *chain.Notice   // the ends that such a run recorded, if the target was asked
 	trees     trees
 
+	running  bool // the target can be asked
 	tookOver bool // the target has recorded its notice
 }
 
@@ -46,9 +47,12 @@ func (p *plan) source(log string) *source {
 }
 
 // plan makes every check that needs no write. The plan is to be closed even if it fails.
-func (r *Recovery) plan(ctx context.Context, filling *chain.Notice) (*plan, error) {
-	p := &plan{filling: filling, notice: &chain.Notice{Stolen: r.Stolen, Successor: operator.AsSuccessor(r.Target)}}
-	for _, step := range []func(context.Context, *plan) error{r.recall, r.findEnds, r.endStrangers, r.weighAttempts, r.checkFits, r.traceCopies, r.remakeErasures, r.checkAsked, r.checkSpared, r.checkErasureLog, r.findSuperseded} {
+func (r *Recovery) plan(ctx context.Context, filling *chain.Notice, running bool) (*plan, error) {
+	p := &plan{filling: filling, running: running, notice: &chain.Notice{Stolen: r.Stolen, Successor: operator.AsSuccessor(r.Target)}}
+	for _, step := range []func(context.Context, *plan) error{
+		r.recall, r.findEnds, r.endStrangers, r.weighAttempts, r.checkFits, r.searchOtherLogs, r.traceCopies, r.remakeErasures,
+		r.checkAccounts, r.checkSpared, r.checkErasureLog, r.findSuperseded,
+	} {
 		if err := step(ctx, p); err != nil {
 			return p, err
 		}

@@ -90,13 +90,18 @@ func stopsSigning(log *layout.Log, states []*protocol.WitnessState) bool {
 // readClocks returns the operator's time and that of the target's latest head, in order.
 // The wait runs from the later to the earlier, so that one wrong clock cannot shorten it.
 func (r *Recovery) readClocks(ctx context.Context) (earliest, latest kt.Timestamp, _ error) {
-	policy := retry.Policy{Pause: r.Target.Period, Patience: patience, If: retry.Passing}
-	state, err := retry.Do(ctx, r.Host, policy, func(int) (*protocol.SequencerState, error) { return r.Leader(ctx, r.Target) })
+	state, err := r.targetState(ctx)
 	if err != nil {
 		return 0, 0, err
 	}
 	now := r.now()
 	return min(now, state.Timestamp), max(now, state.Timestamp), nil
+}
+
+// targetState asks the target's leader, and outlasts an election.
+func (r *Recovery) targetState(ctx context.Context) (*protocol.SequencerState, error) {
+	policy := retry.Policy{Pause: r.Target.Period, Patience: patience, If: retry.Passing}
+	return retry.Do(ctx, r.Host, policy, func(int) (*protocol.SequencerState, error) { return r.Leader(ctx, r.Target) })
 }
 
 // checkQuiet fails while a phone could accept an answer from a log that the fill has abandoned.

@@ -57,6 +57,8 @@ type Recovery struct {
 	Placement  func(log string) (epoch.PlacementKey, error) // asked only for a sealed log with erasures
 	// KeepUntraced is the part of Revive that keeps a moved value whose age no log shows. No log has erased such a value.
 	KeepUntraced bool
+	// Accepted is the digest, from an earlier refusal, of the accounts that the operator leaves erased with no erasure to account for it.
+	Accepted string
 
 	State     host.Disk // keeps the progress
 	SaveEvery int       // labels; about a million by default
@@ -132,7 +134,7 @@ func (r *Recovery) prepare(ctx context.Context, running bool) (*progress, *plan,
 			return nil, new(plan), err
 		}
 	}
-	planned, err := r.plan(ctx, filling)
+	planned, err := r.plan(ctx, filling, running)
 	if err == nil && running {
 		err = r.readFilling(ctx, planned)
 	}

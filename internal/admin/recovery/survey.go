@@ -31,19 +31,19 @@ type findings struct {
 	filling    *chain.Notice     // the heads that a recovery began to fill it from
 	filledFrom kt.Position       // the entry of that record
 
-	erasures     []protocol.Item        // its records of sealed logs' erasures
-	withheld     protocol.Erasures      // if it is sealed, its own labels that the erasure log covers
-	erasedAt     map[string]time.Time   // when it erased each label that is void, which holds for the earlier logs too
-	emptied      map[string]bool        // the labels whose values it has erased since they moved on
-	spared       map[string]sparedValue // by label
-	sound        []survivor             // see soundSpares
-	vanished     []string               // labels whose last value no copy has, with no sign of an erasure
-	erasedLabels []erasedLabel          // its labels that the erasure log names
-	unasked      []string               // the IDs of failed erasures that alone would destroy a value of its
+	erasures     []protocol.Item         // its records of sealed logs' erasures
+	withheld     protocol.Erasures       // if it is sealed, its own labels that the erasure log covers
+	erasedAt     map[string]time.Time    // when it erased each label that is void, which holds for the earlier logs too
+	emptied      map[string]bool         // the labels whose values it has erased since they moved on
+	spared       map[string]sparedValue  // by label
+	sound        []survivor              // see soundSpares
+	missing      map[string]missingValue // by label
+	erasedLabels []erasedLabel           // its labels that the erasure log names
+	unasked      []string                // the IDs of failed erasures that alone would destroy a value of its
 }
 
 func newFindings() *findings {
-	return &findings{movedOn: map[string]bool{}, doubts: map[string][]byte{}, erasedAt: map[string]time.Time{}, emptied: map[string]bool{}, spared: map[string]sparedValue{}}
+	return &findings{movedOn: map[string]bool{}, doubts: map[string][]byte{}, erasedAt: map[string]time.Time{}, emptied: map[string]bool{}, spared: map[string]sparedValue{}, missing: map[string]missingValue{}}
 }
 
 func (f *findings) add(more *findings) {
@@ -57,7 +57,8 @@ func (f *findings) add(more *findings) {
 	maps.Copy(f.erasedAt, more.erasedAt)
 	maps.Copy(f.spared, more.spared)
 	maps.Copy(f.emptied, more.emptied)
-	f.unasked, f.vanished = append(f.unasked, more.unasked...), append(f.vanished, more.vanished...)
+	maps.Copy(f.missing, more.missing)
+	f.unasked = append(f.unasked, more.unasked...)
 	if more.filling != nil {
 		f.filling, f.filledFrom = more.filling, more.filledFrom
 	}

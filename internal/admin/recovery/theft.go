@@ -86,29 +86,38 @@ func (r *Recovery) findSignUps(ctx context.Context, sources []*source, size kt.S
 		}
 	}
 	slices.Sort(known)
+	err = r.listTarget(ctx, protocol.ListLabels, size, func(label []byte) {
+		if _, found := slices.BinarySearch(known, fingerprint(label)); !found {
+			labels = append(labels, bytes.Clone(label))
+		}
+	})
+	return labels, err
+}
+
+// listing is a call that lists some of a log's labels.
+type listing = rpc.Method[protocol.Scan, protocol.Page]
+
+// listTarget shows visit each label that a listing has at a head of at least some size.
+func (r *Recovery) listTarget(ctx context.Context, list listing, size kt.Size, visit func(label []byte)) (err error) {
 	all := r.Target.PartitionBits.All()
 	for p := all.First; p < all.End && err == nil; p++ {
-		err = r.listLabels(ctx, protocol.Scan{Range: epoch.Range{First: p, End: p + 1}, To: epoch.EndRank, MinSize: size}, func(label []byte) {
-			if _, found := slices.BinarySearch(known, fingerprint(label)); !found {
-				labels = append(labels, bytes.Clone(label))
-			}
-		})
+		err = r.listLabels(ctx, list, protocol.Scan{Range: epoch.Range{First: p, End: p + 1}, To: epoch.EndRank, MinSize: size}, visit)
 		r.Progress("listing the labels of "+r.Target.Name, uint64(p+1), uint64(all.End))
 	}
-	return labels, err
+	return err
 }
 
 const listLimit = 10 * time.Second
 
 // listLabels shows visit the target's labels in some ranks of one partition. It halves the ranks until they fit in a page.
-func (r *Recovery) listLabels(ctx context.Context, scan protocol.Scan, visit func(label []byte)) error {
+func (r *Recovery) listLabels(ctx context.Context, list listing, scan protocol.Scan, visit func(label []byte)) error {
 	var holders []string
 	for _, cell := range r.Target.Cells {
 		holders = append(holders, cell.Holder(scan.Range.First).Name)
 	}
-	policy := retry.Policy{Pause: r.Target.Period, Patience: patience, If: func(err error) bool { return retry.Passing(err) && !protocol.ListLabels.Unknown(err) }}
+	policy := retry.Policy{Pause: r.Target.Period, Patience: patience, If: func(err error) bool { return retry.Passing(err) && !list.Unknown(err) }}
 	page, err := retry.Do(ctx, r.Host, policy, func(int) (*protocol.Page, error) {
-		return protocol.ListLabels.CallAny(ctx, r.Net, new(rpc.Rotation), holders, &scan, listLimit)
+		return list.CallAny(ctx, r.Net, new(rpc.Rotation), holders, &scan, listLimit)
 	})
 	switch {
 	case err != nil:
@@ -117,10 +126,10 @@ func (r *Recovery) listLabels(ctx context.Context, scan protocol.Scan, visit fun
 		lower, upper := scan, scan
 		lower.To = scan.From + (scan.To-scan.From)/2
 		upper.From = lower.To
-		if err := r.listLabels(ctx, lower, visit); err != nil {
+		if err := r.listLabels(ctx, list, lower, visit); err != nil {
 			return err
 		}
-		return r.listLabels(ctx, upper, visit)
+		return r.listLabels(ctx, list, upper, visit)
 	}
 	for _, item := range page.Items {
 		visit(item.Label)

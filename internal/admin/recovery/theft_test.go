@@ -36,7 +36,7 @@ func TestEachLabelIsListedOnceThoughTheyFillManyPages(t *testing.T) {
 	ranks := smallPages{0, 1, 2, epoch.EndRank/2 - 1, epoch.EndRank / 2, epoch.EndRank/2 + 1, epoch.EndRank - 1}
 	r := &Recovery{Operator: operator.Operator{Host: host.OS{}, Net: ranks}, Target: &layout.Log{Cells: []*layout.Cell{{Replicas: []*layout.Node{{Partitions: epoch.Range{End: 1}}}}}}}
 	var listed []byte
-	err := r.listLabels(t.Context(), protocol.Scan{Range: epoch.Range{End: 1}, To: epoch.EndRank}, func(label []byte) { listed = append(listed, label...) })
+	err := r.listLabels(t.Context(), protocol.ListLabels, protocol.Scan{Range: epoch.Range{End: 1}, To: epoch.EndRank}, func(label []byte) { listed = append(listed, label...) })
 	if err != nil || !slices.Equal(listed, []byte{0, 1, 2, 3, 4, 5, 6}) {
 		t.Errorf("it lists %v, %v", listed, err)
 	}

@@ -103,8 +103,9 @@ func TestALaterCopyAppliesNoThiefsErasureUnasked(t *testing.T) {
 	forged, err := r.eraseOver(r.operator.Net, r.colleague(), "alice")
 	r.need(err)
 	r.mustErase("bob") // which leaves no record
-	r.erase("cy")
-	job := stolen(r.job("new", trusted, r.kill("old")), trusted)
+	genuine, err := r.eraseOver(r.operator.Net, r.folder, "cy")
+	r.need(err)
+	job := wanting(stolen(r.job("new", trusted, r.kill("old")), trusted), genuine)
 	r.refuses(job, "--withdraw "+forged)
 	r.withdraw(forged)
 	r.refuses(job, `for "bob", and the erasure log has no such erasure`)

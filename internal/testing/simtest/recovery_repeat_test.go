@@ -238,7 +238,7 @@ func TestASealedLogThatHeldASparedValueStaysErasedThroughARecovery(t *testing.T)
 				l.recover(losing(l.job(last, sealed, l.backUp("third")), "fourth"))
 				l.expect("alice", "later")
 			default:
-				l.recover(losing(l.job(last, l.backUp("third")), "fourth"))
+				l.recover(l.accepting(losing(l.job(last, l.backUp("third")), "fourth"), "alice"))
 				l.expect("alice", "erased")
 			}
 			l.rewind(sealed)

@@ -2,6 +2,7 @@ package simtest
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"keyferry.example/keyferry/internal/admin/recovery"
@@ -33,7 +34,7 @@ func TestNothingThatAThiefWroteIsRecoveredUnflagged(t *testing.T) {
 				for i := range 6 {
 					labels = append(labels, fmt.Sprint("stranger-", i))
 				}
-				var forged []string
+				var genuine, forged []string
 				for i, label := range labels {
 					found, err := r.device().Lookup(ctx, []byte(label))
 					r.need(err)
@@ -41,8 +42,9 @@ func TestNothingThatAThiefWroteIsRecoveredUnflagged(t *testing.T) {
 					// A recovery to the new log is only for a thief who could not write there.
 					switch inOld := found.Log.Index == 0 && (found.Found || shares[0] == 0); {
 					case i%6 == 0 && found.Found:
-						r.erase(label)
-						want[label] = "erased"
+						id, err := r.eraseOver(r.operator.Net, r.folder, label)
+						r.need(err)
+						want[label], genuine = "erased", append(genuine, id)
 					case target == "new" && !inOld:
 					case i%6 == 1 && found.Found:
 						id, err := r.eraseOver(r.operator.Net, r.colleague(), label)
@@ -58,10 +60,10 @@ func TestNothingThatAThiefWroteIsRecoveredUnflagged(t *testing.T) {
 				} else {
 					r.addLog()
 				}
-				r.recoverFromTheft(target, trusted, forged)
+				named := r.recoverFromTheft(target, trusted, genuine, forged)
 				for i, label := range labels {
 					answer, err := r.device().Lookup(ctx, []byte(label))
-					movedMark := answer.Erased && target == "new" && i%6 == 1 // the thief's, since no recovery overwrites a moved label
+					movedMark := answer.Erased && target == "new" && i%6 == 1 && slices.Contains(named, label) // no recovery overwrites a moved label
 					if r.need(err); shown(answer) != want[label] && (want[label] == "erased" || !answer.Reverted && !movedMark) {
 						t.Errorf("%s is %q with no flag, want %q", label, shown(answer), want[label])
 					}
@@ -71,9 +73,9 @@ func TestNothingThatAThiefWroteIsRecoveredUnflagged(t *testing.T) {
 	}
 }
 
-// recoverFromTheft gives the recovery one cell from before the theft, and two from after it.
-func (r *rescue) recoverFromTheft(target string, trusted []backup, forged []string) {
-	job := r.job(target)
+// recoverFromTheft gives the recovery one cell from before the theft, and two from after it. It returns the accounts that were named as lost.
+func (r *rescue) recoverFromTheft(target string, trusted []backup, genuine, forged []string) (named []string) {
+	job := wanting(r.job(target), genuine...)
 	for _, before := range trusted {
 		after := r.kill(before.log)
 		stolen(job, before).Copies[before.log] = []recovery.Copy{
@@ -84,5 +86,7 @@ func (r *rescue) recoverFromTheft(target string, trusted []backup, forged []stri
 		r.refuses(job, "--withdraw "+id)
 		r.withdraw(id)
 	}
+	named, job.Accepted = lossIn(second(job.Preview(ctx, true)))
 	r.recover(job)
+	return named
 }

@@ -230,7 +230,8 @@ func TestAThiefNeitherErasesNorRevivesAValueThroughARecovery(t *testing.T) {
 	r.stop("old")
 	r.refuses(stolen(r.job("new", trusted), trusted), "--withdraw "+forged)
 	r.withdraw(forged)
-	r.recover(stolen(r.job("new", trusted), trusted))
+	r.refuses(stolen(r.job("new", trusted), trusted), "--erasure "+genuine)
+	r.recover(wanting(stolen(r.job("new", trusted), trusted), genuine))
 	r.expect("alice", "hers")
 	r.expect("bob", "erased")
 
