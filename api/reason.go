@@ -26,6 +26,9 @@ const (
 // UnknownPath is a reason for NotFound. It says that the server lacks the request's path, and not that a log lacks a version.
 const UnknownPath Reason = "unknown-path"
 
+// Full is a reason for TooLarge. It says that the log has no room for another version, and will save no copy of the update.
+const Full Reason = "full"
+
 // wordings has the code of each reason, and the words with which its message begins. They must never change:
 // a result in a batch has no field for a reason, and programs up to release 0.5.0 neither send nor read that field.
 var wordings = []struct {
@@ -38,6 +41,7 @@ var wordings = []struct {
 	{TurnedAway, Unavailable, "a new connection was closed by "},
 	{UnknownCall, Unavailable, "this node does not answer "},
 	{UnknownPath, NotFound, "no such operation"},
+	{Full, TooLarge, "the log is full"},
 }
 
 // Refusal returns a refusal for one of this package's reasons. Its message is the reason's fixed words, and then detail.

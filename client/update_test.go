@@ -234,10 +234,10 @@ func TestARefusalThatEveryCopyWouldGetIsNoUnknownOutcome(t *testing.T) {
 	run(t, func(t *testing.T, d *directory) {
 		p := d.phone()
 		p.own("alice")
-		for _, code := range []api.Code{api.Forbidden, api.TooLarge} {
-			p.onWrite(func(func() (*api.Reply, error)) (*api.Reply, error) { return nil, api.Errorf(code, "no") })
-			if err := p.try("a"); !api.Is(err, code) || errors.Is(err, client.ErrOutcomeUnknown) {
-				t.Errorf("%s: got %v", code, err)
+		for _, refusal := range []*api.Error{api.Errorf(api.Forbidden, "no"), api.Errorf(api.TooLarge, "the log is full")} {
+			p.onWrite(func(func() (*api.Reply, error)) (*api.Reply, error) { return nil, refusal })
+			if err := p.try("a"); !api.Is(err, refusal.Code) || errors.Is(err, client.ErrOutcomeUnknown) {
+				t.Errorf("%s: got %v", refusal.Code, err)
 			}
 		}
 	})

@@ -361,7 +361,7 @@ func (d *Delivery) review(op api.Op, arrivals []arrival) (final *arrival) {
 			continue
 		}
 		refusal := api.AsError(a.err)
-		d.doubtful = d.doubtful || !refusesEveryCopy(refusal.Code)
+		d.doubtful = d.doubtful || !refusesEveryCopy(refusal)
 		switch {
 		case refusal.Code.Temporary():
 			d.noteFrom(a.url, refusal)

@@ -39,5 +39,8 @@ func (o *objections) weigh(replicas iter.Seq[string]) (all, most bool) {
 	return len(o.urls) >= needed, 2*len(o.urls) > needed
 }
 
-// refusesEveryCopy reports whether a refusal turns on nothing but the request's own bytes, and not on when it came.
-func refusesEveryCopy(code api.Code) bool { return code == api.Forbidden || code == api.TooLarge }
+// refusesEveryCopy reports whether a refusal shows that no copy of an update is saved. Any too-large but a full log's may
+// be about the headers that a balancer has added to its second try.
+func refusesEveryCopy(refusal *api.Error) bool {
+	return refusal.Code == api.Forbidden || api.ReasonOf(refusal) == api.Full
+}
