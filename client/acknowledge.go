@@ -5,7 +5,6 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client/internal/state"
-	"keyferry.example/keyferry/kt"
 )
 
 // Acknowledgeable is a [Report] or an [Answer].
@@ -20,8 +19,8 @@ type Acknowledgeable interface{ acknowledge(*state.State) error }
 // Given the [Answer] of Replace, or the Winner of its conflict, it says that the app will not repeat that
 // call. Until then, the first call with the same value after a restart counts as a repeat.
 //
-// Given the Answer of a [*RevertedError], it says that the user has checked that value with its owner. Lookup and Sync then
-// return the value once its caveat is acknowledged too, unless the directory lists it as replaced.
+// Given the Answer of a [*RevertedError], it says that the user has checked that value with its owner. The label's
+// flag then ends once its caveats are acknowledged too, unless the directory lists the value as replaced. No other answer ends it.
 //
 // A Report must be one that Monitor returned, or a copy of it. One that the app has rebuilt from its fields is refused.
 func (c *Client) Acknowledge(ctx context.Context, result Acknowledgeable) error {
@@ -53,9 +52,7 @@ func (r Report) acknowledge(s *state.State) error {
 }
 
 func (a Answer) acknowledge(s *state.State) error {
-	if a.Reverted && a.Outcome == (kt.Hash{}) { // a conflict's Winner is acknowledged whether or not anyone has checked it
-		state.TrustValue(s, a.Label, a.Value)
-	}
+	state.Check(s, a.Label, a.version().Digest, a.Outcome)
 	s.Amend(a.Label, func(owned *state.Account) {
 		owned.Writes.Acknowledge(placed(s, &owned.Writes, a).Place, a.Outcome)
 	})

@@ -47,16 +47,17 @@ type Answer struct {
 	// Moved says that Version is a tombstone. Only LookupVersion returns one.
 	Moved bool
 	// Reverted says that a recovery may have taken the label back from what this device last verified, and that this may be the
-	// revived value or an edit of it. Every call sets it until the label's [CaveatReverted] is acknowledged, except on that last
-	// value, and on a new one of this device's. If the directory itself says that the value had been replaced, it is set for
+	// revived value or an edit of it. Every call sets it, except on that last value and on one that this device has chosen since.
+	// It ends once the label's [CaveatReverted] is acknowledged, and either the label has had one of those values or the user has
+	// checked an answer: see [Client.Acknowledge]. If the directory itself says that the value had been replaced, it is set for
 	// any device, and only a new value clears it. Lookup and Sync return such an answer only inside a [*RevertedError].
-	// Those two go on flagging a recovery's copy after its caveat, until that answer is acknowledged too.
 	Reverted bool
 	// Unconfirmed is always false.
 	//
 	// Deprecated: a call now fails with [ErrUnconfirmed] instead.
 	Unconfirmed bool
-	// Outcome names the call of Replace that ended with this answer, for [Client.Acknowledge]. It is zero in any other answer.
+	// Outcome names the call of Replace that ended with this answer, or the check that a [*RevertedError] asks for.
+	// [Client.Acknowledge] needs it. It is zero in any other answer.
 	Outcome kt.Hash
 }
 

@@ -24,6 +24,9 @@ const (
 	// Monitor had read them. Any of them may have been a forgery. The change has the label, and the first such version.
 	// It is also raised for a version that LookupVersion returned, if an erasure has made its monitoring impossible.
 	CaveatUnread = Caveat(state.CaveatUnread)
+	// CaveatOverdue says that a label's expected value is past its deadline, and is in none of the versions that the device has read.
+	// Some version was withheld, though. [LieUnpublished] follows if those turn out to have other values, or to be erased.
+	CaveatOverdue = Caveat(state.CaveatOverdue)
 
 	// CaveatRecovered says that the recovery keys or the app have sent the device to a new log. What the
 	// old one showed others since the device last monitored it can no longer be checked.
@@ -37,6 +40,7 @@ const (
 	CaveatUnproven = Caveat(state.CaveatUnproven)
 	// CaveatRefilled says that nothing survives of a log, so that any label may have its value from the one before.
 	CaveatRefilled = Caveat(state.CaveatRefilled)
-	// CaveatReverted is about one label. Each value that is flagged as [Answer.Reverted] gets one, which holds that value.
+	// CaveatReverted is about one label. It holds the first value that is flagged as [Answer.Reverted].
+	// Until it is acknowledged, each further flagged value gets one too.
 	CaveatReverted = Caveat(state.CaveatReverted)
 )

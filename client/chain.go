@@ -163,16 +163,19 @@ func (d *device) answer(ctx context.Context, s monitor.Sighting) (Answer, error)
 	if err != nil {
 		return Answer{}, err
 	}
-	return vetted(ctx, d, s, listed || read(d, func(st *state.State) bool { return monitor.Reverted(st, s) }))
+	return vetted(ctx, d, s, listed || read(d, func(st *state.State) bool { return monitor.Reverted(st, s) || monitor.Distrusted(st, s) }))
 }
 
 // ownersAnswer returns what an owner is told of its label's latest version, which is what a lookup would say.
 func ownersAnswer(ctx context.Context, d *device, s monitor.Sighting) (Answer, error) {
-	q := &monitor.Query{Label: s.Label, Owned: true, Sighting: s}
+	return ownersAnswerTo(ctx, d, &monitor.Query{Label: s.Label, Owned: true, Sighting: s})
+}
+
+func ownersAnswerTo(ctx context.Context, d *device, q *monitor.Query) (Answer, error) {
 	if judgeLosses(ctx, d, []*monitor.Query{q}); q.Err != nil {
 		return Answer{}, q.Err
 	}
-	return vetted(ctx, d, s, q.Reverted)
+	return vetted(ctx, d, q.Sighting, q.Reverted || q.Distrusted)
 }
 
 // vetted returns the answer for a sighting, unless that rests on an unconfirmed seal.

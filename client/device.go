@@ -158,25 +158,50 @@ func (d *device) flush(ctx context.Context) error {
 	if d.storage == nil {
 		return nil
 	}
-	leave, err := d.enter(ctx, gateSave)
+	leave, err := enterSave(ctx, d)
 	if err != nil {
-		return fmt.Errorf("%w: %w", errSaveAbandoned, err)
+		return err
 	}
 	defer leave()
-	var keys []string
-	changes := read(d, func(s *state.State) []Record {
-		s.SetAddresses(d.network.Addresses())
-		keys = s.TakeUnsaved()
-		return encode(s, keys)
-	})
-	if len(changes) == 0 {
+	return d.save(nil)
+}
+
+func enterSave(ctx context.Context, d *device) (leave func(), err error) {
+	if leave, err = d.enter(ctx, gateSave); err != nil {
+		return nil, fmt.Errorf("%w: %w", errSaveAbandoned, err)
+	}
+	return leave, nil
+}
+
+// save gives storage what it lacks, and the caller must have entered gateSave. If ahead is set, its records replace the state's.
+func (d *device) save(ahead func(*state.State) ([]Record, error)) error {
+	if d.storage == nil {
 		return nil
 	}
-	if err := d.storage.Save(changes); err != nil {
-		d.edit(func(s *state.State) { s.Unsave(keys) })
-		return fmt.Errorf("%w: %w", ErrNotSaved, err)
+	var (
+		keys    []string
+		changes []Record
+	)
+	err := read(d, func(s *state.State) (err error) {
+		s.SetAddresses(d.network.Addresses())
+		if keys = s.TakeUnsaved(); ahead != nil {
+			changes, err = ahead(s)
+		}
+		isAhead := func(key string) bool {
+			return slices.ContainsFunc(changes, func(r Record) bool { return r.Key == key })
+		}
+		changes = append(encode(s, slices.DeleteFunc(slices.Clone(keys), isAhead)), changes...)
+		return err
+	})
+	if err == nil && len(changes) > 0 {
+		if err = d.storage.Save(changes); err != nil {
+			err = fmt.Errorf("%w: %w", ErrNotSaved, err)
+		}
 	}
-	return nil
+	if err != nil {
+		d.edit(func(s *state.State) { s.Unsave(keys) })
+	}
+	return err
 }
 
 func encode(s *state.State, keys []string) []Record {

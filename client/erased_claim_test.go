@@ -25,14 +25,10 @@ func (p *phone) showAsErased(label []byte, version kt.Version) {
 	response, _, _ := l.Answer("search", request.Encode(), false)
 	found, err := verifier.Search(kt.Basis{AnyAge: true}, request, response, false)
 	check(p.t, err)
-	shown := func(opening kt.Opening, value []byte) []byte {
-		return append(binary.BigEndian.AppendUint32(opening[:], uint32(len(value))), value...)
-	}
-	opened, erased, n := shown(found.Opening, found.Value), shown(kt.Opening{}, found.Commitment[:]), len(found.Opening)
 	var altered atomic.Bool
 	p.network = tamper(func(request *api.Request, result *api.BatchResult) {
-		if request.Op != api.OpSearch && bytes.Contains(result.Body, opened[:n]) && !altered.Swap(true) {
-			result.Body = bytes.Replace(bytes.Replace(result.Body, opened[:n], erased[:n], 1), opened[n:], erased[n:], 1)
+		if request.Op != api.OpSearch && bytes.Contains(result.Body, found.Opening[:]) && !altered.Swap(true) {
+			result.Body = withoutValue(result.Body, found.Opening, found.Value, found.Commitment)
 		}
 	})
 	p.t.Cleanup(func() {
@@ -40,6 +36,17 @@ func (p *phone) showAsErased(label []byte, version kt.Version) {
 			p.t.Error("no answer was altered")
 		}
 	})
+}
+
+// withoutValue returns an answer to an owner in which one version, if it has that, is shown as erased.
+func withoutValue(body []byte, opening kt.Opening, value []byte, commitment kt.Hash) []byte {
+	sized := func(value []byte) []byte {
+		return append(binary.BigEndian.AppendUint32(nil, uint32(len(value))), value...)
+	}
+	if !bytes.Contains(body, opening[:]) || !bytes.Contains(body, sized(value)) {
+		return body
+	}
+	return bytes.Replace(bytes.Replace(body, opening[:], make([]byte, len(opening)), 1), sized(value), sized(commitment[:]), 1)
 }
 
 func TestATombstoneThatIsShownAsErasedIsFollowed(t *testing.T) {
@@ -283,7 +290,11 @@ func TestAVersionThatIsShownAsErasedHidesNoChangeInAnySmallHistory(t *testing.T)
 					}
 					check(t, p.Acknowledge(ctx, report))
 					p.restart()
-					p.monitor(later...)
+					if name == "running" || later == nil || blanked != 1 {
+						p.monitor(later...)
+					} else if got := valuesOf(p.alarmed(client.LieCopy)); !slices.Equal(got, append(later, "")) {
+						t.Errorf("in story %d the later changes are %q", i, got)
+					}
 				}
 			})
 		})

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -40,6 +41,7 @@ func findEndedLogs(ctx context.Context, d *device) {
 
 // Expect says that the account service is about to be asked to write a value to a label which this device owns. It makes no
 // request, and returns once the expectation is stored, so call it before asking. A repeat with the same arguments changes nothing.
+// A call that fails adds no expectation.
 //
 // If that value is the label's next version, Monitor does not report it. It is reported like any other [Change] if an
 // unexpected version comes first, or may have, or if the device has seen that value replaced. Either could have revoked it.
@@ -47,13 +49,41 @@ func findEndedLogs(ctx context.Context, d *device) {
 // If the log signs an entry after the deadline, and the label has by then had neither this value nor one that was expected
 // later, Monitor or Own raises [LieUnpublished]. The deadline is compared with the log's clock, so allow for the device's to be slow.
 func (c *Client) Expect(ctx context.Context, label, value []byte, deadline time.Time) error {
-	if err := checkValue(value); err != nil {
+	if err := cmp.Or(checkValue(value), checkLabel(label)); err != nil {
 		return err
 	}
-	digest, now := digestOf(value), c.d.options.Runtime.Now()
-	return c.d.store(ctx, label, func(s *state.State) error {
-		return state.Expect(s, label, digest, timestampOf(deadline), timestampOf(now))
+	d, digest := c.d, digestOf(value)
+	leave, err := enterSave(ctx, d)
+	if err != nil {
+		return err
+	}
+	defer leave()
+	now := timestampOf(d.options.Runtime.Now())
+	// Storage gets the expectation before the state does, so no other call acts on one that may yet fail.
+	err = d.save(func(s *state.State) ([]Record, error) {
+		a, err := state.Expecting(s, label, digest, timestampOf(deadline), now)
+		if a == nil {
+			return nil, err
+		}
+		key, record := state.Ahead(s, a)
+		return []Record{{key, record}}, nil
 	})
+	if err == nil {
+		err = read(d, func(s *state.State) error { return arm(s, label, digest, timestampOf(deadline), now) })
+	}
+	// A save that fails may have been kept all the same, so this one takes it back. After a success it adds nothing that must last.
+	_ = d.save(nil)
+	return err
+}
+
+// arm gives the state an expectation that storage has. Another call may have changed the account since that was saved.
+func arm(s *state.State, label []byte, digest kt.Hash, deadline, now kt.Timestamp) error {
+	a, err := state.Expecting(s, label, digest, deadline, now)
+	if a != nil {
+		s.SetAccount(a)
+		state.Choose(s, label, digest)
+	}
+	return err
 }
 
 // Unexpect withdraws the expectation of a value, once the account service has refused it and the user has been told.

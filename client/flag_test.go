@@ -1,6 +1,6 @@
 package client_test
 
-// The flag of a revived key ends only when the app acknowledges its caveat.
+// The flag of a revived key ends no sooner than the app acknowledges its caveat.
 
 import (
 	"context"
@@ -104,6 +104,7 @@ func TestAFlagLastsUntilItsCaveatIsAcknowledged(t *testing.T) {
 						p.heed()
 						p.restart()
 						p.d.set("alice", "a repair")
+						check(t, p.Acknowledge(ctx, p.refusedLookup("a repair")))
 						p.expectReverted("a repair", 0, false)
 					})
 				})

@@ -21,14 +21,13 @@ func (c *Client) Lookup(ctx context.Context, label []byte) (Answer, error) {
 	if err := checkLabel(label); err != nil {
 		return Answer{}, err
 	}
-	result := c.withheldIfReverted(c.lookUp(ctx, label))
+	result := withheldIfReverted(c.lookUp(ctx, label))
 	return result.Answer, result.Err
 }
 
 // withheldIfReverted moves a flagged answer into an error, so that no app uses it by accident.
-func (c *Client) withheldIfReverted(answer Answer, err error) Result {
-	if err == nil && (answer.Reverted || read(c.d, func(s *state.State) bool { return state.Distrusts(s, answer.Label, answer.Value) })) {
-		answer.Reverted = true
+func withheldIfReverted(answer Answer, err error) Result {
+	if err == nil && answer.Reverted {
 		return Result{Answer{Label: answer.Label}, &RevertedError{answer}}
 	}
 	return Result{answer, err}
@@ -69,7 +68,7 @@ func (c *Client) Sync(ctx context.Context, labels [][]byte) ([]Result, error) {
 		return resolve(fetch.During(ctx, fetch.Batch), c.d, fetch.Batch, queries)
 	})
 	for i, result := range results {
-		results[i] = c.withheldIfReverted(result.Answer, result.Err)
+		results[i] = withheldIfReverted(result.Answer, result.Err)
 		err = cmp.Or(err, results[i].Err)
 	}
 	for _, label := range labels[len(results):] { // the call did not begin
@@ -138,7 +137,9 @@ func resultsOf(ctx context.Context, d *device, queries []*monitor.Query) (result
 			continue
 		}
 		answer := answerOf(q.Sighting)
-		answer.Reverted = q.Reverted
+		if answer.Reverted = q.Reverted || q.Distrusted; answer.Reverted {
+			answer.Outcome = read(d, func(s *state.State) kt.Hash { return state.CheckID(s, answer.version().Digest) })
+		}
 		results[i].Answer = answer
 	}
 	return results, err

@@ -89,8 +89,9 @@ func (m *monitoring) run(ctx context.Context) ([]Answer, error) {
 	for log := range d.logs() {
 		aside = append(aside, m.aside[log]...)
 		for _, current := range m.owned[log] {
-			answer, failure := ownersAnswer(ctx, d, current)
-			if answer.Reverted { // an owner hears of a value on the directory's list until it saves again
+			q := &monitor.Query{Label: current.Label, Owned: true, Sighting: current}
+			answer, failure := ownersAnswerTo(ctx, d, q)
+			if failure == nil && q.Reverted { // an owner hears of a value on the directory's list until it saves again
 				d.edit(func(s *state.State) { monitor.TellReverted(s, current) })
 			}
 			if err = worse(err, failure); failure == nil {

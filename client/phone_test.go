@@ -97,6 +97,7 @@ type disk struct {
 	saves   int
 	failAt  int // counted from one; zero for never
 	applies bool
+	saving  func() // if set, it is called as each save begins
 }
 
 func (d *disk) Load() (records []client.Record, _ error) {
@@ -107,6 +108,9 @@ func (d *disk) Load() (records []client.Record, _ error) {
 }
 
 func (d *disk) Save(changes []client.Record) error {
+	if d.saving != nil {
+		d.saving()
+	}
 	d.saves++
 	failed := d.failAt > 0 && d.saves >= d.failAt
 	if !failed || d.applies && d.saves == d.failAt {

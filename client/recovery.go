@@ -121,9 +121,9 @@ func leadsToEnd(ctx context.Context, files archive.Fetch, left state.LeftHead) e
 	}
 }
 
-// judgeLosses sets Reverted in each query that shows its label to have gone back.
+// judgeLosses sets Reverted or Distrusted in each query that shows its label to have gone back.
 func judgeLosses(ctx context.Context, d *device, queries []*monitor.Query) {
-	if read(d, d.doubts.Notice) == nil {
+	if read(d, func(s *state.State) bool { return d.doubts.Notice(s) == nil && len(s.Distrusted) == 0 }) {
 		return
 	}
 	err := ignoreRetired(d.work(ctx, 0, fetch.Batch, monitor.CompareCopies(queries)))
@@ -131,6 +131,7 @@ func judgeLosses(ctx context.Context, d *device, queries []*monitor.Query) {
 	d.edit(func(s *state.State) {
 		monitor.JudgeLosses(s, queries, err)
 		d.doubts.Judge(s, queries, unlisted, errors.As(unlisted, new(*MisbehaviorError)))
+		monitor.JudgeDistrust(s, queries)
 	})
 	if err := d.flush(ctx); err != nil {
 		for _, q := range queries {

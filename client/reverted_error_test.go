@@ -56,9 +56,9 @@ func TestARevivedKeyIsWithheldUntilItIsReplacedOrChecked(t *testing.T) {
 		return reverted.Answer
 	}
 	for name, end := range map[string]func(*directory, *phone){
-		"the user checks it":   func(_ *directory, p *phone) { check(p.t, p.Acknowledge(ctx, withheld(p))) },
-		"its owner repairs it": func(d *directory, _ *phone) { d.set("alice", "repaired") },
-		"this device saves it": func(_ *directory, p *phone) { check(p.t, second(p.Replace(ctx, withheld(p), []byte("stolen")))) },
+		"the user checks it":    func(_ *directory, p *phone) { check(p.t, p.Acknowledge(ctx, withheld(p))) },
+		"its owner restores it": func(d *directory, _ *phone) { d.set("alice", "revoked") },
+		"this device saves it":  func(_ *directory, p *phone) { check(p.t, second(p.Replace(ctx, withheld(p), []byte("stolen")))) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			run(t, func(t *testing.T, d *directory) {

@@ -545,7 +545,11 @@ func TestAnOwnerIsWarnedOfAnEditOfARevivedKey(t *testing.T) {
 						t.Error("the flag has ended unacknowledged")
 					}
 					p.heed()
-					kept.set("alice", "a later one")
+					if kept.set("alice", "a later one"); !p.own("alice").Reverted {
+						t.Error("the report's acknowledgement has ended the flag")
+					}
+					p.update("alice", "a repair")
+					kept.set("alice", "a repair, and another")
 					if p.own("alice").Reverted { // or two devices that each repair the account would never finish
 						t.Error("a later value is flagged too")
 					}
@@ -616,7 +620,7 @@ func TestARepeatDoesNotCallARevivedKeySaved(t *testing.T) {
 					} else {
 						_, err = p.Replace(ctx, base, []byte("with a stolen key"))
 					}
-					if conflict, ok := errors.AsType[*client.ConflictError](err); !ok || !conflict.MaybeSaved || conflict.Winner.Reverted != (first != "Monitor") {
+					if conflict, ok := errors.AsType[*client.ConflictError](err); !ok || !conflict.MaybeSaved || !conflict.Winner.Reverted {
 						t.Fatalf("got %v, %+v", err, conflict)
 					}
 					p.update("alice", "without it")

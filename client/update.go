@@ -290,7 +290,9 @@ func (w *writer) unshown() *api.Error {
 // conclude returns an outcome once all that it rests on is stored.
 func (w *writer) conclude(ctx context.Context, outcome update.Step) (answer Answer, err error) {
 	if found := w.Answers[outcome.At]; outcome.Action == update.Saved {
-		answer, err = w.d.answer(ctx, found)
+		if answer, err = w.d.answer(ctx, found); err == nil {
+			w.d.edit(func(s *state.State) { state.SeeCurrent(s, w.Label, answer.version().Digest, false) })
+		}
 	} else {
 		answer, err = ownersAnswer(ctx, w.d, found)
 	}

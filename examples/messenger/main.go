@@ -20,6 +20,7 @@ import (
 var errUsage = errors.New(`usage: TOKEN=... messenger -directory public.json -home FOLDER -account NAME COMMAND
   publish           add this device's key to the account
   contacts NAME...  show the keys of some contacts
+  trust NAME KEY... end a recovery's warning about a contact, who has told you their keys another way
   check             warn of changes to the account's keys, and attest to logs that have closed
   key               print this device's whole key, for "keyferry cohort enrol"
 TOKEN is the account's owner token, from "keyferry token --dir D NAME"`)
@@ -71,6 +72,11 @@ func run(ctx context.Context, args []string, token string, out io.Writer) error 
 		return m.publish(ctx)
 	case "contacts":
 		return m.lookUp(ctx, flags.Args()[1:])
+	case "trust":
+		if flags.NArg() < 2 {
+			return errUsage
+		}
+		return m.trust(ctx, flags.Arg(1), flags.Args()[2:])
 	case "check":
 		return m.check(ctx)
 	case "key":

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -64,14 +63,29 @@ func (m *messenger) lookUp(ctx context.Context, contacts []string) error {
 
 func (m *messenger) describeContact(r client.Result) string {
 	switch {
-	case errors.As(r.Err, new(*client.RevertedError)), r.Err == nil && m.distrusts(r.Label, r.Value):
-		return "WARNING: a recovery may have brought back a revoked key, so none is shown"
+	case errors.As(r.Err, new(*client.RevertedError)):
+		return "WARNING: a recovery may have brought back a revoked key, so until you run trust, none is shown"
 	case r.Err != nil:
 		return "unknown for now"
 	case r.Found:
 		return fmt.Sprintf("%v, as of %s", keysIn(r.Value), r.Time().UTC().Format(time.RFC3339))
 	}
 	return "has no account"
+}
+
+var errOtherKeys = errors.New("the directory has other keys for that contact, so it is still distrusted")
+
+// trust takes the keys that a contact has told the user in some other way, and ends the contact's warning if the directory agrees.
+func (m *messenger) trust(ctx context.Context, contact string, keys []string) error {
+	_, err := m.directory.Lookup(ctx, []byte(contact))
+	reverted, flagged := errors.AsType[*client.RevertedError](err)
+	if !flagged {
+		return err
+	}
+	if !slices.EqualFunc(keysIn(reverted.Answer.Value), keys, func(key deviceKey, told string) bool { return key.String() == told }) {
+		return errOtherKeys
+	}
+	return m.directory.Acknowledge(ctx, reverted.Answer)
 }
 
 // check catches up, and warns of every change to the account that this device did not make.
@@ -100,26 +114,12 @@ func (m *messenger) check(ctx context.Context) error {
 	return errors.Join(err, m.directory.Acknowledge(ctx, report), m.attest(ctx))
 }
 
-// keep stores what must outlast a change's acknowledgement: the evidence of a fork, and a value that is not to be trusted.
+// keep stores the evidence of a fork, which must outlast the change's acknowledgement.
 func (m *messenger) keep(change client.Change) error {
-	switch {
-	case len(change.Evidence) > 0:
-		return writeSynced(filepath.Join(m.home, fmt.Sprintf("evidence-%x", sha256.Sum256(change.Evidence))), change.Evidence)
-	case change.Caveat == client.CaveatReverted && len(change.Value) > 0:
-		return writeSynced(m.distrustFile(change.Label, change.Value), nil)
+	if len(change.Evidence) == 0 {
+		return nil
 	}
-	return nil
-}
-
-// distrustFile exists until this device saves over that value. An app would also let the user check the value in another way,
-// and would then remove the file and acknowledge the RevertedError's answer.
-func (m *messenger) distrustFile(label, value []byte) string {
-	return filepath.Join(m.home, fmt.Sprintf("distrusted-%x", sha256.Sum256(fmt.Appendf(nil, "%q %q", label, value))))
-}
-
-func (m *messenger) distrusts(label, value []byte) bool {
-	_, err := os.Stat(m.distrustFile(label, value))
-	return !errors.Is(err, fs.ErrNotExist)
+	return writeSynced(filepath.Join(m.home, fmt.Sprintf("evidence-%x", sha256.Sum256(change.Evidence))), change.Evidence)
 }
 
 // shownFile exists once the user has been shown the keys from which this device watches the account. An Own that

@@ -222,10 +222,13 @@ func TestMessengerAfterMishaps(t *testing.T) {
 
 	// The owner drops the revived key, even once it has acknowledged the warning.
 	d.expect("alice/phone", "check", 0, `WARNING: a recovery has left your account`)
-	d.expect("alice/phone", "publish", 0, `^WARNING: a recovery .*\n.* one of \[\w+\]`)
-	d.expect("bob/phone", "contacts alice", 0, `^"alice": \[\w+\], as of`)
+	_, repaired, _ := strings.Cut(string(d.expect("alice/phone", "publish", 0, `(?m)^WARNING: a recovery .*\n.* one of \[\w+\]`)), "one of ")
 
-	// A contact that has yet to acknowledge the warning cannot tell that repair from an edit of the revived key.
+	// No contact can tell that repair from an edit of the revived key, until its user has checked the keys.
+	d.expect("bob/phone", "trust alice 7373737373737373", 1, `^$`)
+	d.expect("bob/phone", "contacts alice", 0, `none is shown`)
+	d.expect("bob/phone", "trust alice "+strings.Trim(repaired, "[]\n"), 0, `^$`)
+	d.expect("bob/phone", "contacts alice", 0, `^"alice": \[\w+\], as of`)
 	d.expect("carol/phone", "contacts alice", 0, `none is shown`)
 	d.expect("dave/phone", "contacts alice", 0, `none is shown`)
 }

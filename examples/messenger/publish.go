@@ -35,7 +35,7 @@ func (m *messenger) editFile() string { return filepath.Join(m.home, "unfinished
 // two devices that join at once both end up listed. After a failure or a crash, run it again.
 func (m *messenger) publish(ctx context.Context) error {
 	current, err := m.directory.Own(ctx, []byte(m.account))
-	if err == nil && current.Reverted { // until the warning is acknowledged, the other devices' repairs would be flagged too
+	if err == nil && current.Reverted { // until the warning is acknowledged, what other devices add to this one's repair would be flagged too
 		err = m.check(ctx)
 	}
 	if err == nil {
@@ -73,10 +73,8 @@ func settles(err error) bool {
 
 // soundIn reports whether a value has this device's key, and not because a recovery may have brought that back.
 func (m *messenger) soundIn(a client.Answer) bool {
-	return slices.Contains(keysIn(a.Value), m.key) && !m.suspect(a)
+	return slices.Contains(keysIn(a.Value), m.key) && !a.Reverted
 }
-
-func (m *messenger) suspect(a client.Answer) bool { return a.Reverted || m.distrusts(a.Label, a.Value) }
 
 // resume repeats the edit that an earlier run left, if any, and returns the account's latest value.
 func (m *messenger) resume(ctx context.Context, current client.Answer) (client.Answer, error) {
@@ -119,7 +117,7 @@ func follows(a, b client.Answer) bool {
 // add offers the account's keys with this device's. It returns that value if it is saved, or else the one that won.
 func (m *messenger) add(ctx context.Context, current client.Answer) (_ client.Answer, saved bool, _ error) {
 	kept := current.Value[:len(current.Value)-len(current.Value)%len(m.key)] // an incomplete key is no device's
-	if m.suspect(current) {
+	if current.Reverted {
 		fmt.Fprintln(m.out, "WARNING: a recovery may have brought back a revoked key, so your other devices have to publish again")
 		kept = nil
 	}
@@ -149,5 +147,5 @@ func (m *messenger) replace(ctx context.Context, e edit) (_ client.Answer, saved
 	case lost:
 		return answer, false, nil
 	}
-	return answer, true, os.RemoveAll(m.distrustFile(e.Previous.Label, e.Previous.Value))
+	return answer, true, nil
 }

@@ -30,9 +30,9 @@ type Answer struct {
 	Label, Value         []byte
 	Version              int64
 	Found, Erased, Moved bool
-	Reverted             bool   // a recovery may have taken the label back from what this device last saw; set until its caveat is acknowledged
+	Reverted             bool   // a recovery may have taken the label back from what this device last saw; set until the label is checked
 	Unconfirmed          bool   // always false: after an unconfirmed seal, a call fails with KindUnsupported
-	Outcome              string // in hex; it names the update that ended with this answer
+	Outcome              string // in hex; it names the update that ended with this answer, or the check that KindReverted asks for
 }
 
 func answerOf(a client.Answer) *Answer {

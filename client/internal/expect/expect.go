@@ -95,6 +95,9 @@ func (s *State) Meet(replaced update.Content, v update.Version) (excused bool) {
 	return excused
 }
 
+// Reveal takes the content of a version that Meet was given as Unknown. That has taken the excuses, but may end the wait.
+func (s *State) Reveal(v update.Version) { s.Meet(update.Content{}, v) }
+
 // Revoke notes that a content has been replaced.
 func (s *State) Revoke(replaced update.Content) {
 	if f := fingerprint(replaced.Digest); replaced.Kind == update.Value && !slices.Contains(s.revoked, f) {
@@ -110,26 +113,28 @@ func (s *State) Overtake(by update.Place) {
 	}
 }
 
+// Miss is an expectation whose deadline has passed, and which no version that the device has read accounts for.
+type Miss struct {
+	After   update.Place // as in the expectation
+	Digests []kt.Hash    // of its value, and of those that were expected later
+}
+
 // Expire takes the label's content in a signed entry, and that entry's time. It ends each expectation that was due before
-// then, and reports whether any was missed. One is not missed if that content is its value or a later expected one,
+// then, and returns the last of those if it was missed. One is not missed if that content is its value or a later expected one,
 // since publishing an unchanged value adds no version.
-func (s *State) Expire(current update.Content, at kt.Timestamp) (missed bool) {
-	if current.Kind == update.Unknown {
-		return false
-	}
-	due, held := -1, -1
+func (s *State) Expire(current update.Content, at kt.Timestamp) (miss Miss, missed bool) {
+	due := -1
 	for i, e := range s.Awaited() {
 		if e.Deadline < at {
-			due = i
+			due, miss = i, Miss{After: e.After}
 		}
-		if e.Digest == current.Digest {
-			held = i
-		}
+		miss.Digests = append(miss.Digests, e.Digest)
 	}
-	if due >= 0 {
-		s.endThrough(s.ended + due)
+	if due < 0 {
+		return Miss{}, false
 	}
-	return due > held
+	s.endThrough(s.ended + due)
+	return miss, !slices.Contains(miss.Digests, current.Digest)
 }
 
 // Confirm takes the label's content in a signed entry, and that entry's time. It ends the first expectations if they are for

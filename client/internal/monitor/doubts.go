@@ -82,7 +82,7 @@ func (d *Doubts) Along(task Task) Task {
 func (d *Doubts) Judge(s *state.State, queries []*Query, failure error, alarm bool) {
 	for _, q := range queries {
 		doubted, needs := d.check(s, q)
-		if q.Reverted = q.Reverted || doubted; needs != nil && failure != nil && (alarm || !q.Reverted) {
+		if q.listed, q.Reverted = doubted, q.Reverted || doubted; needs != nil && failure != nil && (alarm || !q.Reverted) {
 			q.Fail(failure)
 		}
 	}

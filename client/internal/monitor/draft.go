@@ -17,6 +17,7 @@ import (
 type draft struct {
 	*state.Account
 	r         *Round
+	logs      []kt.Hash // the chain's IDs, as the round was planned
 	notices   []state.Notice
 	marks     []state.VersionID       // of erasure, that the round has verified
 	searched  *Sighting               // the call's latest search for the label, which may have no Found
@@ -176,12 +177,48 @@ func (d *draft) take(version kt.Version, stored []byte, opening kt.Opening, comm
 			d.noteTombstone(sight, opening)
 		}
 	default:
+		d.suspendCopy(id, content, verdict)
 		d.takeValue(news, update.Version{Place: sight.Place, Content: content}, verdict)
+		if d.Erasures.Last = (state.VersionID{}); content.Kind == update.Unknown {
+			d.Erasures.Last = id
+		}
 	}
 	if slices.ContainsFunc(d.notices[told:], func(n state.Notice) bool { return n.Withheld }) {
 		d.Erasures.Withhold(state.Withheld{VersionID: id, Commitment: commitment})
 	}
 	return nil
+}
+
+// lastIsWithheld reports whether the last version that the ownership has read came without its value, which may yet be shown.
+func (d *draft) lastIsWithheld() bool {
+	return d.Last.Kind == update.Unknown && d.Erasures.Lacks(d.Erasures.Last)
+}
+
+// suspendCopy keeps the comparison of a copy with the value before its tombstone, if either is withheld.
+func (d *draft) suspendCopy(id state.VersionID, copied update.Content, verdict update.Verdict) {
+	if d.here().Copy != state.CopyDue || d.Last.Kind == update.Erased || copied.Kind == update.Erased {
+		return
+	}
+	check := state.Suspense{Lie: state.LieCopy, About: id}
+	switch {
+	case d.lastIsWithheld():
+		check.Versions = append(check.Versions, d.Erasures.Last)
+	case d.Last.Kind == update.Unknown:
+		return
+	case d.Last.Kind == update.Value:
+		check.Digests = append(check.Digests, d.Last.Digest)
+	}
+	switch {
+	case copied.Kind == update.Value:
+		check.Digests = append(check.Digests, copied.Digest)
+	case verdict == update.Familiar: // so it is not asked for again
+		return
+	default:
+		check.Versions = append(check.Versions, id)
+	}
+	if len(check.Versions) > 0 {
+		d.Erasures.Suspend(check)
+	}
 }
 
 // neverErased returns the failure for an answer which shows something as erased that no honest log erases.
@@ -191,9 +228,13 @@ func (d *draft) neverErased(what string) error {
 
 func (d *draft) takeTombstone(version kt.Version, tombstone chain.Tombstone) {
 	d.tombstone = kt.Some(version)
-	lost := d.Last.Kind == update.Value && (tombstone.CopiedBy == 0 || d.here().Copy == state.CopyDue)
-	if lost && d.Settled {
+	switch uncopied := tombstone.CopiedBy == 0 || d.here().Copy == state.CopyDue; {
+	case !uncopied || !d.Settled:
+	case d.Last.Kind == update.Value:
 		d.report(state.Notice{Version: version, Lie: state.LieCopy})
+	case d.lastIsWithheld():
+		about := state.VersionID{Log: d.r.Log.ID, Version: version}
+		d.Erasures.Suspend(state.Suspense{Lie: state.LieCopy, About: about, Versions: []state.VersionID{d.Erasures.Last}})
 	}
 	switch {
 	case !d.Settled:

@@ -26,9 +26,26 @@ func (d *draft) excuses(v update.Version, copied bool) bool {
 }
 
 // expire takes the time of a signed entry in which the last version that the ownership has read was still the greatest.
+// A value that is missing by then may be in a withheld version, so the alarm waits for each that the device has met so far.
 func (d *draft) expire(at kt.Timestamp) {
-	if d.LivesIn(d.r.Log.Index) && !d.inherits() && d.Expected.Expire(d.Last, at) {
-		d.report(state.Notice{Lie: state.LieUnpublished, Detail: "it signed an entry after the deadline without that value"})
+	if !d.LivesIn(d.r.Log.Index) || d.inherits() || d.Last.Kind == update.Unknown && !d.lastIsWithheld() {
+		return
+	}
+	miss, missed := d.Expected.Expire(d.Last, at)
+	if !missed {
+		return
+	}
+	check := state.Suspense{Lie: state.LieUnpublished, About: state.VersionID{Log: d.r.Log.ID}, Digests: miss.Digests}
+	for _, w := range d.Erasures.Withheld {
+		place := update.Place{Log: slices.Index(d.logs, w.Log), Versions: uint64(w.Version) + 1}
+		if place.After(miss.After) || d.lastIsWithheld() && w.VersionID == d.Erasures.Last {
+			check.Versions = append(check.Versions, w.VersionID)
+		}
+	}
+	if len(check.Versions) > 0 {
+		d.Erasures.Suspend(check)
+	} else {
+		d.report(state.Notice{Lie: state.LieUnpublished, Detail: state.Unpublished})
 	}
 }
 

@@ -23,6 +23,9 @@ type Query struct {
 	Err      error
 	Sighting Sighting
 	Reverted bool // see JudgeLosses
+	listed   bool // by the directory, as replaced: see Doubts
+	// Distrusted flags the answer too, but raises no caveat. See JudgeDistrust.
+	Distrusted bool
 
 	copyAsked, copyWithheld bool // see CompareCopies
 }

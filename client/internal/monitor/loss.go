@@ -156,7 +156,22 @@ func JudgeLosses(s *state.State, queries []*Query, failure error) {
 	}
 }
 
-// Reverted is the rule for the flag of every answer, apart from the directory's own list (see Doubts). While a label is
+// JudgeDistrust sets Distrusted in each query whose label the user has yet to check. It must follow Doubts.Judge.
+func JudgeDistrust(s *state.State, queries []*Query) {
+	for _, q := range queries {
+		if q.Err == nil {
+			state.SeeCurrent(s, q.Label, q.Sighting.content().Digest, q.listed)
+			q.Distrusted = Distrusted(s, q.Sighting)
+		}
+	}
+}
+
+// Distrusted reports whether a version is flagged because the user has yet to check its label.
+func Distrusted(s *state.State, shown Sighting) bool {
+	return state.Distrusts(s, shown.Label, shown.content().Digest)
+}
+
+// Reverted is the rule for the flag of every answer, apart from Distrusted and the directory's list (see Doubts). While a label is
 // marked, each value that the mark does not trust is flagged. A value that has been flagged stays so, whoever writes it
 // again, until its caveat is acknowledged.
 func Reverted(s *state.State, shown Sighting) bool {

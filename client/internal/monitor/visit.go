@@ -40,6 +40,9 @@ const (
 func (o *Owner) visit(r *Round, a *state.Account) *visit {
 	v := &visit{task: o, base: r.State.Accounts[string(a.Label)], progress: o.progress, draft: draft{Account: a.Clone(), r: r}}
 	v.searched = &v.search
+	for _, l := range r.State.Logs {
+		v.logs = append(v.logs, l.ID)
+	}
 	if v.here().Copy == state.CopyPossible && (a.Last.Kind == update.Value || v.awaitsValue()) {
 		v.copiedBy = r.State.Recovery.FilledBy(r.Log.ID)
 		if log := r.Log.Index; log > 0 && v.copiedBy == 0 && a.Last.Kind == update.Absent { // so that a first value can be seen to be late

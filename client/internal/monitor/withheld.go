@@ -49,6 +49,6 @@ func (*withheldSearch) refused(*Round, *api.Error) error { return nil }
 
 func (q *withheldSearch) apply(s *state.State, l *state.Log) {
 	if value := q.found.Opened; q.found.Commitment == q.withheld.Commitment && value.Kind != chain.KindTombstone {
-		state.Reveal(s, q.withheld, state.Notice{Log: l.Name, Label: q.label, Version: q.withheld.Version, Value: value.Bytes, Erased: value.Kind == chain.KindErased})
+		state.Reveal(s, q.withheld, q.found.content(), state.Notice{Log: l.Name, Label: q.label, Version: q.withheld.Version, Value: value.Bytes, Erased: value.Kind == chain.KindErased})
 	}
 }

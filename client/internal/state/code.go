@@ -72,7 +72,7 @@ func (l *logRecord) codeLater(c *wire.Codec) {
 		c.Bytes(&s.Response)
 	})
 	if !ends(c) {
-		wire.Slice(c, &l.Inherited, func(id *kt.Hash, c *wire.Codec) { c.Fixed(id[:]) })
+		codeHashes(c, &l.Inherited)
 	}
 	if !ends(c) {
 		c.Bool(&l.SealExamined)
@@ -237,7 +237,7 @@ func (r *Recovery) Code(c *wire.Codec) {
 func (m *Mark) Code(c *wire.Codec) {
 	c.Fixed(m.Last[:])
 	if !ends(c) {
-		wire.Slice(c, &m.Trusted, func(digest *kt.Hash, c *wire.Codec) { c.Fixed(digest[:]) })
+		codeHashes(c, &m.Trusted)
 		c.Bool(&m.Met)
 	}
 	if !ends(c) {
@@ -260,6 +260,10 @@ func (l *LeftHead) code(c *wire.Codec) {
 	} else if doubted {
 		l.Fate = InDoubt
 	}
+}
+
+func codeHashes(c *wire.Codec, hashes *[]kt.Hash) {
+	wire.Slice(c, hashes, func(hash *kt.Hash, c *wire.Codec) { c.Fixed(hash[:]) })
 }
 
 func codeFinal(c *wire.Codec, head **kt.SignedRoot) {

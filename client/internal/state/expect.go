@@ -4,6 +4,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client/internal/expect"
 	"keyferry.example/keyferry/client/internal/update"
+	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -34,26 +35,34 @@ func OwnNew(s *State, label []byte) error {
 	return nil
 }
 
-// Expect awaits a value, given its digest, unless the call repeats an earlier one.
-func Expect(s *State, label []byte, digest kt.Hash, deadline, now kt.Timestamp) error {
+// Expecting returns an account as it would be with one more awaited value, given its digest, and leaves the state as it is.
+// It returns nil if the call repeats an earlier one.
+func Expecting(s *State, label []byte, digest kt.Hash, deadline, now kt.Timestamp) (*Account, error) {
 	for _, l := range s.Logs { // so no head that the device holds is past a new deadline, however slow its clock
 		now = max(now, l.Timestamp())
 	}
-	switch a := s.Accounts[string(label)]; {
+	a := s.Accounts[string(label)]
+	switch {
 	case a == nil || !a.Settled:
-		return api.Errorf(api.Invalid, "this device must own the label before it can expect a value")
+		return nil, api.Errorf(api.Invalid, "this device must own the label before it can expect a value")
 	case a.Expected.Has(digest, deadline):
+		return nil, nil
 	case deadline <= now:
-		return api.Errorf(api.Invalid, "the deadline has passed")
+		return nil, api.Errorf(api.Invalid, "the deadline has passed")
 	case len(a.Expected.Awaited()) >= expect.MostAwaited:
-		return api.Errorf(api.TooLarge, "a label can await at most %d values; monitor first", expect.MostAwaited)
-	default:
-		a = a.Clone()
-		a.Provisional = false
-		a.Expected.Add(digest, now, deadline, a.Writes.Latest.Place)
-		s.SetAccount(a)
+		return nil, api.Errorf(api.TooLarge, "a label can await at most %d values; monitor first", expect.MostAwaited)
 	}
-	return nil
+	a = a.Clone()
+	a.Provisional = false
+	a.Expected.Add(digest, now, deadline, a.Writes.Latest.Place)
+	return a, nil
+}
+
+// Ahead returns the record of an account that is not in place yet, for storage to be given first. The state's own account
+// counts as unsaved from then on, so the next save takes that record back unless the account has been put in place.
+func Ahead(s *State, a *Account) (key string, value []byte) {
+	s.touch(kindAccount, 0, string(a.Label))
+	return kindAccount + string(a.Label), wire.Append(nil, a)
 }
 
 // Unexpect stops awaiting a value, given its digest.

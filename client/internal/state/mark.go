@@ -53,7 +53,7 @@ func (s *State) Compared(label string) {
 
 // TrustSent notes a value that the device is about to send for a label, if that is marked or distrusted.
 func (s *State) TrustSent(label, value []byte) {
-	TrustValue(s, label, value)
+	Choose(s, label, digestOfValue(value))
 	if m, digest := s.Recovery.Marks[string(label)], digestOfValue(value); s.Recovery.Suspects(label, digest) {
 		setMark(s, string(label), Mark{m.Last, append(slices.Clip(m.Trusted), digest), m.Met, m.Copy})
 	}
@@ -96,13 +96,18 @@ func (r *Reverted) Has(label, value []byte) bool {
 	return slices.ContainsFunc(r.values[string(label)], func(told revived) bool { return bytes.Equal(told.value, value) })
 }
 
-// TellReverted raises a CaveatReverted for a version, unless its value has had one since the last notice. One from before
-// does not count, since the app may be about to acknowledge it, and that must not end the new mark.
+func (r *Reverted) hasDigest(label string, digest kt.Hash) bool {
+	return slices.ContainsFunc(r.values[label], func(told revived) bool { return digestOfValue(told.value) == digest })
+}
+
+// TellReverted raises a CaveatReverted for a version and distrusts its label, unless its value has had one since the last notice.
+// One from before does not count, since the app may be about to acknowledge it, and that must not end the new mark.
 func TellReverted(s *State, n Notice) {
 	since := func(told revived) bool { return bytes.Equal(told.value, n.Value) && s.Find(told.log) != nil }
 	if !slices.ContainsFunc(s.Reverted.values[string(n.Label)], since) {
 		n.Lie, n.Caveat = "", CaveatReverted
 		s.Notify(n)
+		distrust(s, n)
 	}
 }
 

@@ -40,12 +40,13 @@ const (
 var formats = []string{
 	"keyferry client 1\n", "keyferry client 2\n", "keyferry client 3\n", "keyferry client 4\n", "keyferry client 5\n", "keyferry client 6\n",
 	"keyferry client 7\n", "keyferry client 8\n", "keyferry client 9\n", "keyferry client 10\n", "keyferry client 11\n",
+	"keyferry client 12\n",
 }
 
 // legacyFormats is how many of them have other records for accounts.
 const legacyFormats = 2
 
-// formatsWithoutDistrust is how many of them have no records of kindDistrusted.
+// formatsWithoutDistrust is how many of them have no records of kindDistrusted. In the next, such a record is one digest.
 const formatsWithoutDistrust = 10
 
 // ErrUncompared is why a comparison is owed after a restart. The duty is stored, but not why it is undone.
@@ -167,8 +168,8 @@ func (s *State) Encode(key string) []byte {
 			return wire.Append(nil, &m)
 		}
 	case kind == kindDistrusted:
-		if digest, ok := s.Distrusted[label]; ok {
-			return digest[:]
+		if d, ok := s.Distrusted[label]; ok {
+			return wire.Append(nil, &d)
 		}
 	case kind == kindAddresses:
 		return s.Addresses
@@ -192,16 +193,14 @@ func (s *State) Load(records iter.Seq2[string, []byte]) error {
 			if first = kt.Hash(value[len(formats[format]):]); first != s.Trust.First.ID {
 				s.Logs[0].Identity = &Identity{Name: Name{ID: first}}
 			}
-		} else if key == previous || !s.decode(key, value, format < legacyFormats) {
+		} else if key == previous || !s.decode(key, value, format) {
 			return fmt.Errorf("record %d is damaged", count)
 		}
 		previous, count = key, count+1
 	}
 	s.Reverted = revertedIn(s.Notices)
-	if format < formatsWithoutDistrust {
-		for _, n := range s.Notices {
-			distrustCopy(s, n)
-		}
+	if format <= formatsWithoutDistrust {
+		inferDistrust(s, format == formatsWithoutDistrust)
 	}
 	switch {
 	case count == 0:
@@ -227,7 +226,8 @@ func (s *State) Load(records iter.Seq2[string, []byte]) error {
 }
 
 // decode adds a record to the state. It reports false if no client could have written it.
-func (s *State) decode(key string, value []byte, legacy bool) bool {
+func (s *State) decode(key string, value []byte, format int) bool {
+	legacy := format < legacyFormats
 	switch kind, n, label := splitKey(key); {
 	case len(label) > api.MaxLabel:
 	case kind == kindFormat && label == serialLabel && len(value) == numberSize:
@@ -265,9 +265,14 @@ func (s *State) decode(key string, value []byte, legacy bool) bool {
 		err := wire.Parse(value, &m)
 		put(&s.Recovery.Marks, label, m)
 		return err == nil && s.Recovery.Notice != nil
-	case kind == kindDistrusted && len(value) == len(kt.Hash{}):
-		put(&s.Distrusted, label, kt.Hash(value))
-		return true
+	case kind == kindDistrusted && format <= formatsWithoutDistrust:
+		put(&s.Distrusted, label, Distrust{})
+		return len(value) == len(kt.Hash{})
+	case kind == kindDistrusted:
+		var d Distrust
+		err := wire.Parse(value, &d)
+		put(&s.Distrusted, label, d)
+		return err == nil
 	case key == kindAddresses:
 		s.Addresses = value
 		return true

@@ -23,8 +23,8 @@ type State struct {
 	Recovery Recovery
 	// Unowned has, by label, the notes that [GuardUnsent] reads. Only their attempts mean anything.
 	Unowned map[string]*Account
-	// Distrusted has, by label, the digest of a recovery's flagged copy that the user has not checked.
-	Distrusted map[string]kt.Hash
+	// Distrusted has the labels that a recovery may have taken back, and that the user has not checked.
+	Distrusted map[string]Distrust
 	// Addresses is the signed list of addresses. It can be fetched again, so an export leaves it out.
 	Addresses []byte
 
@@ -120,6 +120,7 @@ const (
 	CaveatOrder     Caveat = "the log runs on although the next one is sealed"
 	CaveatSkipped   Caveat = "the app left the log before this device had checked it"
 	CaveatUnread    Caveat = "versions that this device did not write can no longer be read"
+	CaveatOverdue   Caveat = "an expected value is overdue, unless it is in a version that was withheld"
 	CaveatRecovered Caveat = "the directory was recovered into this log"
 	CaveatStolen    Caveat = "the directory was recovered into this log, because a signing key was stolen"
 	CaveatLost      Caveat = "entries that this device had seen were lost"
@@ -134,7 +135,6 @@ func (s *State) Notify(n Notice) {
 	n.Serial, n.Label = s.lastNotice, bytes.Clone(n.Label) // which may be the app's
 	s.Notices = append(s.Notices, n)
 	s.Reverted.add(n)
-	distrustCopy(s, n)
 	s.touch(kindNotice, n.Serial, "")
 	s.touch(kindFormat, 0, serialLabel)
 }

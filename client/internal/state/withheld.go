@@ -4,14 +4,16 @@ import (
 	"bytes"
 	"slices"
 
+	"keyferry.example/keyferry/client/internal/update"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/kt"
 )
 
 // A proof covers a version's commitment and not its bytes, so anything on the way can show an owner a version without its value.
-// The device calls such a version erased only once it has verified a later mark of erasure. Until then the version is withheld.
+// The device calls such a version erased only once it has verified a later mark of erasure. Until then the version is withheld,
+// and each check that needs its value waits as a [Suspense].
 
-// mostWithheld bounds the withheld versions of one label that a device asks for again. It keeps the latest.
+// mostWithheld bounds the withheld versions of one label that a device asks for again. It keeps the latest, and those of copies.
 const mostWithheld = 64
 
 // VersionID names a version of a label. It has the log's ID, since a recovery changes the logs' indexes.
@@ -26,17 +28,35 @@ type Withheld struct {
 	Commitment kt.Hash
 }
 
-// Erasures is what an owner knows of the values that it was not shown.
+// Erasures is what an owner knows of the values that it was not shown. Copies share its slices, so they are never changed in place.
 type Erasures struct {
 	Mark     VersionID  // the latest mark of erasure that the device has verified, or zero
 	Withheld []Withheld // the versions that no mark follows, in the order in which they were met
+	// Last names the version that Account.Last stands for, if that version came without its value. It is otherwise zero.
+	Last      VersionID
+	Suspended []Suspense // each of whose versions is among Withheld
 }
 
 // Withhold notes a version whose value is to be asked for again.
 func (e *Erasures) Withhold(w Withheld) {
-	if !slices.Contains(e.Withheld, w) {
-		e.Withheld = append(slices.Clip(e.Withheld[max(len(e.Withheld)+1-mostWithheld, 0):]), w)
+	if slices.Contains(e.Withheld, w) {
+		return
 	}
+	if len(e.Withheld) >= mostWithheld {
+		dropped := e.Withheld[max(slices.IndexFunc(e.Withheld, func(w Withheld) bool { return !e.awaitsCopy(w.VersionID) }), 0)]
+		e.forget(dropped.VersionID)
+		e.Suspended = slices.DeleteFunc(slices.Clone(e.Suspended), func(c Suspense) bool { return c.needs(dropped.VersionID) })
+	}
+	e.Withheld = append(slices.Clip(e.Withheld), w)
+}
+
+// Lacks reports whether a version is withheld.
+func (e *Erasures) Lacks(id VersionID) bool {
+	return slices.ContainsFunc(e.Withheld, func(w Withheld) bool { return w.VersionID == id })
+}
+
+func (e *Erasures) forget(id VersionID) {
+	e.Withheld = slices.DeleteFunc(slices.Clone(e.Withheld), func(w Withheld) bool { return w.VersionID == id })
 }
 
 // precedes reports whether one version of a label is earlier than another. It is false if either log has left the chain.
@@ -45,8 +65,17 @@ func precedes(s *State, a, b VersionID) bool {
 	return first != nil && second != nil && (first.Index < second.Index || first == second && a.Version < b.Version)
 }
 
+// placeOf returns where a version is, unless its log has left the chain.
+func placeOf(s *State, id VersionID) (update.Place, bool) {
+	if l := s.Find(id.Log); l != nil {
+		return update.Place{Log: l.Index, Versions: uint64(id.Version) + 1}, true
+	}
+	return update.Place{}, false
+}
+
 // SettleErasures takes some marks that have just been verified, for an account that is being edited.
 // Each withheld version that the latest mark follows is erased from then on, also in the notices that the app has yet to acknowledge.
+// The app is then told of each expected value that is overdue, and that only a withheld version can still account for.
 func SettleErasures(s *State, a *Account, marks ...VersionID) {
 	e := &a.Erasures
 	for _, mark := range marks {
@@ -54,10 +83,16 @@ func SettleErasures(s *State, a *Account, marks ...VersionID) {
 			e.Mark = mark
 		}
 	}
+	defer tellOverdue(s, a)
 	if e.Mark == (VersionID{}) {
 		return
 	}
-	e.Withheld = slices.DeleteFunc(slices.Clone(e.Withheld), func(w Withheld) bool { return precedes(s, w.VersionID, e.Mark) })
+	for _, w := range e.Withheld {
+		if precedes(s, w.VersionID, e.Mark) {
+			e.forget(w.VersionID)
+			resume(s, a, w.VersionID, update.Content{})
+		}
+	}
 	for i := range s.Notices {
 		if n := &s.Notices[i]; n.Withheld && bytes.Equal(n.Label, a.Label) && precedes(s, VersionID{n.Log.ID, n.Version}, e.Mark) {
 			n.Withheld, n.Erased = false, true
@@ -66,23 +101,34 @@ func SettleErasures(s *State, a *Account, marks ...VersionID) {
 	}
 }
 
-// Reveal takes the verified content of a withheld version, and tells the app of that version again.
-// The notice is a new one, since the app may be about to acknowledge the first.
-func Reveal(s *State, w Withheld, n Notice) {
+// Reveal takes the verified content of a withheld version, makes the checks that have waited for it, and tells the app of
+// that version again. The notice is a new one, since the app may be about to acknowledge the first.
+func Reveal(s *State, w Withheld, content update.Content, n Notice) {
 	a := s.Accounts[string(n.Label)]
 	if a == nil || !slices.Contains(a.Erasures.Withheld, w) { // another call has settled it
 		return
 	}
 	a = a.Clone()
-	a.Erasures.Withheld = slices.DeleteFunc(slices.Clone(a.Erasures.Withheld), func(other Withheld) bool { return other == w })
+	a.Erasures.forget(w.VersionID)
 	RetractErasure(s, w.Log, n.Label, w.Version)
-	if s.Notify(n); n.Erased {
+	s.Notify(n)
+	if place, ok := placeOf(s, w.VersionID); ok {
+		a.Expected.Reveal(update.Version{Place: place, Content: content})
+	}
+	if a.Erasures.Last == w.VersionID && a.Last.Kind == update.Unknown {
+		a.Last, a.Erasures.Last = content, VersionID{}
+	} else {
+		a.Expected.Revoke(content)
+	}
+	if resume(s, a, w.VersionID, content); n.Erased {
 		SettleErasures(s, a, w.VersionID)
 	}
 	s.SetAccount(a)
 }
 
-func (e *Erasures) isZero() bool { return e.Mark == VersionID{} && len(e.Withheld) == 0 }
+func (e *Erasures) isZero() bool {
+	return e.Mark == VersionID{} && len(e.Withheld) == 0 && e.Last == VersionID{}
+}
 
 func (e *Erasures) code(c *wire.Codec) {
 	e.Mark.code(c)
@@ -90,6 +136,10 @@ func (e *Erasures) code(c *wire.Codec) {
 		w.code(c)
 		c.Fixed(w.Commitment[:])
 	})
+	if !ends(c) { // since format 12
+		e.Last.code(c)
+		wire.Slice(c, &e.Suspended, (*Suspense).code)
+	}
 }
 
 func (v *VersionID) code(c *wire.Codec) {

@@ -182,9 +182,11 @@ var ClientBugs = []ClientBug{
 	{Bug{"failed-lookup-ends-the-mark", []Edit{
 		{"client/internal/monitor/doubts.go", " && (alarm || !q.Reverted)", ""},
 		{"client/internal/state/mark.go", " || len(s.Reverted.values[label]) > 0", ""},
+		{"client/internal/state/mark.go", "\t\tdistrust(s, n)\n", ""},
 	}}, unwarned},
 	{Bug{"restart-ends-the-mark", []Edit{
 		{"client/internal/state/records.go", "s.Recovery.Marks[label]; ok {", "s.Recovery.Marks[label]; ok && m.Uncompared() {"},
+		{"client/internal/state/records.go", "s.Distrusted[label]; ok {", "s.Distrusted[label]; ok && false {"},
 	}}, unwarned},
 	{Bug{"replace-across-recovery", []Edit{
 		{"client/own.go", "v.Log = writes.Recall(id)", "v.Place = writes.Latest.Place"},

@@ -29,15 +29,11 @@ function ask(title, lines, choices) {
   });
 }
 
-/** Names a note in localStorage. It outlasts the acknowledgement, which clears the answers' flag. */
-const distrust = (label, value) => `distrusted ${label} ${value}`;
-
 function describeAnswer({ label, found, erased, value, version, head, reverted }) {
   const state = found ? `is ${quote(value)}, version ${version}` : erased ? "was erased" : "has no value";
-  const revived = reverted || localStorage.getItem(distrust(label, value)) !== null;
   return [
     `${quote(label)} ${state}, in log ${head.log} at size ${head.size}.`,
-    revived ? " A recovery may have undone a later change, so check it with its owner." : "",
+    reverted ? " A recovery may have undone a later change, so check it with its owner." : "",
   ].join("");
 }
 
@@ -100,6 +96,14 @@ async function lookUp(phone, label) {
   }
 }
 
+/** Ends a label's warning, if the user has been told its value by its owner, and the directory agrees. */
+async function trust(phone, label, value) {
+  const answer = await lookUp(phone, label);
+  if (text(answer.value) !== value) return say(`That is not the value: ${describeAnswer(answer)}`, "problem");
+  await phone.acknowledge(answer);
+  say(`Checked: ${quote(answer.label)} is ${quote(answer.value)}.`);
+}
+
 /** The last answer for each label that the user has saved, or has been shown in a conflict. */
 const bases = new Map();
 
@@ -107,7 +111,7 @@ const bases = new Map();
 async function save(phone, label, value) {
   if (!bases.has(label)) {
     const current = await phone.own(label);
-    if (current.found && text(current.value) !== value) {
+    if (current.found && (current.reverted || text(current.value) !== value)) {
       return offerToReplace(phone, label, value, current, "This label already has a value");
     }
     bases.set(label, current);
@@ -115,7 +119,6 @@ async function save(phone, label, value) {
   try {
     const saved = await phone.replace(bases.get(label), value);
     bases.set(label, saved);
-    localStorage.removeItem(distrust(saved.label, saved.value));
     say(`Saved and verified: ${describeAnswer(saved)}`);
     await phone.acknowledge(saved);
   } catch (error) {
@@ -130,7 +133,7 @@ async function offerToReplace(phone, label, value, latest, title) {
   const theirs = describeAnswer(latest);
   const choice = await ask(title, [theirs], ["Keep theirs", "Replace it with mine"]);
   bases.set(label, latest);
-  await phone.acknowledge(latest);
+  await phone.acknowledge(latest); // which ends a conflict's call, and no flag
   if (choice === "Keep theirs") say(`Not saved: ${theirs}`);
   else await save(phone, label, value);
 }
@@ -144,9 +147,6 @@ async function catchUp(phone) {
   if (report?.changes.length > 0) {
     const warnings = report.changes.map(describeChange);
     await ask("Check your keys", warnings, ["I have seen this"]);
-    for (const { label, value, caveat } of report.changes) {
-      if (caveat && value.length > 0) localStorage.setItem(distrust(label, value), ""); // only a revived one has both
-    }
     await phone.acknowledge(report);
     for (const warning of warnings) say(warning, "problem");
   }
@@ -183,6 +183,7 @@ async function start() {
   const actions = {
     lookup: async ({ label }) => say(`Verified: ${describeAnswer(await lookUp(phone, label))}`),
     update: ({ label, value }) => save(phone, label, value),
+    trust: ({ label, value }) => trust(phone, label, value),
     monitor: () => catchUp(phone),
   };
   form.addEventListener("submit", (event) => {

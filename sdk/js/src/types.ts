@@ -28,11 +28,11 @@ export interface Answer {
   erased: boolean;
   /** The version is a tombstone. Only `lookupVersion` returns one. */
   moved: boolean;
-  /** A recovery may have taken the label back from what this device last saw. Set until its caveat is acknowledged. */
+  /** A recovery may have taken the label back from what this device last saw. Set until the label is checked. */
   reverted: boolean;
   /** @deprecated Always false. After an unconfirmed seal, a call rejects with `UnsupportedError`. */
   unconfirmed: boolean;
-  /** Names the call of `replace` that ended with this answer, for `acknowledge`. */
+  /** Names the call of `replace` that ended with this answer, or a `RevertedError`'s check, for `acknowledge`. */
   outcome: string;
 }
 

@@ -265,7 +265,7 @@ test("the example page catches up", needsBrowser, () =>
 test("the operator retires the old log", () => cluster.retire());
 tellInJavaScript("afterRetirement");
 
-test("the examples distrust a revived key even once its warning is acknowledged", async (t) => {
+test("the examples distrust a revived label until the user has checked it", async (t) => {
   const robbed = new Cluster(join(work, "robbed"));
   const site = await serve(robbed.dir, 0, { keyferry: dist });
   t.after(() => robbed.keyferry("down").finally(() => site.server.close()));
@@ -286,6 +286,14 @@ test("the examples distrust a revived key even once its warning is acknowledged"
     await press(page, "I have seen this");
     await page.reload();
     assert.match(await press(page, "Look up"), /is “revoked”.* A recovery may have undone a later change/);
+    await question(page, "Save");
+    await press(page, "Keep theirs");
+    await robbed.keyferry("update", "--device=b", "alice", "my-public-key");
+    assert.match(await press(page, "Look up"), /is “my-public-key”.* A recovery may have undone a later change/);
+    assert.match(await press(page, "Its owner told me this value"), /^Checked/);
+    assert.match(await question(page, "Catch up"), /Another device set/);
+    await press(page, "I have seen this");
+    assert.doesNotMatch(await press(page, "Look up"), /A recovery/);
   });
 });
 

@@ -9,17 +9,15 @@ import keyferry.Options
 import keyferry.Tokens
 import java.io.Closeable
 import java.io.File
-import java.nio.channels.FileChannel
-import java.security.MessageDigest
 
 /** Pass the public.json from the app's assets, and a file in Context.noBackupFilesDir. */
-class Directory(bundle: ByteArray, private val state: File, tokens: Tokens) : Closeable {
+class Directory(bundle: ByteArray, state: File, tokens: Tokens) : Closeable {
     val client = Keyferry.open(Options(bundle, state.path, tokens))
 
     /** Returns a user's key, or null if the directory proves that there is none. */
     fun keyOf(user: String): ByteArray? {
         val answer = lookUp(user)
-        if (suspect(answer)) throw SecurityException("have the user check this key another way")
+        if (answer.reverted) throw SecurityException("have the user check this key another way")
         return if (answer.found) answer.value ?: ByteArray(0) else null
     }
 
@@ -27,21 +25,12 @@ class Directory(bundle: ByteArray, private val state: File, tokens: Tokens) : Cl
     fun trust(user: String, key: ByteArray?) {
         val answer = lookUp(user)
         if (answer.value.contentEquals(key)) client.acknowledgeAnswer(answer)
-        distrust(user.toByteArray(), key).delete()
     }
 
     private fun lookUp(user: String): Answer = try {
         client.lookup(null, user.toByteArray())
     } catch (thrown: Exception) {
-        Keyferry.explain(thrown).answer ?: throw thrown // a flagged answer, which is suspect
-    }
-
-    private fun suspect(answer: Answer) = answer.reverted || distrust(answer.label, answer.value).exists()
-
-    /** This file outlasts the report's acknowledgement, after which only a lookup of the recovered copy is flagged. */
-    private fun distrust(label: ByteArray, value: ByteArray?): File {
-        val digest = MessageDigest.getInstance("SHA-256").digest(byteArrayOf(label.size.toByte()) + label + (value ?: ByteArray(0)))
-        return File("${state.path}.distrusted-${digest.joinToString("") { "%02x".format(it) }}")
+        Keyferry.explain(thrown).answer ?: throw thrown // which has reverted set
     }
 
     /**
@@ -52,11 +41,10 @@ class Directory(bundle: ByteArray, private val state: File, tokens: Tokens) : Cl
         var previous = client.own(null, user.toByteArray())
         var tries = 10 // a thief with the user's token could win every race
         while (true) {
-            val kept = previous.value?.takeUnless { suspect(previous) } ?: ByteArray(0) // a recovery may have revived a revoked key
+            val kept = previous.value?.takeUnless { previous.reverted } ?: ByteArray(0) // a recovery may have revived a revoked key
             if (key.toList() in kept.toList().chunked(key.size)) return
             try {
-                client.acknowledgeAnswer(client.replace(null, previous, kept + key))
-                return trust(user, previous.value) // the key alone may be that very value
+                return client.acknowledgeAnswer(client.replace(null, previous, kept + key))
             } catch (thrown: Exception) {
                 val failure = Keyferry.explain(thrown)
                 if (failure.kind != Keyferry.KindConflict || failure.maybeSaved || --tries == 0) throw thrown
@@ -68,13 +56,7 @@ class Directory(bundle: ByteArray, private val state: File, tokens: Tokens) : Cl
     /** The body of a periodic Worker, whose onStopped cancels the call. It returns false for Result.retry(). */
     fun catchUp(call: Call, show: (Change) -> Unit): Boolean {
         val report = client.monitorWithin(call, 20_000, 1_000_000, null) // 20 s, or 1 MB
-        for (change in (0 until report.changeCount()).map(report::changeAt)) {
-            if (change.caveat != "" && change.value != null) { // only a revived one has both
-                distrust(change.label, change.value).outputStream().use { it.fd.sync() } // before the acknowledgement is stored
-                FileChannel.open(state.absoluteFile.parentFile.toPath()).use { it.force(true) } // the folder has the file's name
-            }
-            show(change)
-        }
+        (0 until report.changeCount()).map(report::changeAt).forEach(show)
         client.acknowledge(report)
         val failure = report.failure() ?: return true
         if (failure.kind == Keyferry.KindMisbehavior) throw SecurityException(failure.message)

@@ -1,6 +1,5 @@
 // How an iOS app uses the directory. Every call blocks, so make them off the main thread.
 // This file follows the header that gobind generates, but has never been compiled.
-import CryptoKit
 import Foundation
 import Keyferry
 
@@ -10,14 +9,12 @@ struct Misbehavior: Error {
 
 final class Directory {
     private let client: KeyferryClient
-    private let state: URL
 
     /// Pass the public.json from the app's bundle, and a file in a folder that is excluded from backups.
     init(bundle: Data, state: URL, tokens: KeyferryTokensProtocol) throws {
         var error: NSError?
         guard let client = KeyferryOpen(KeyferryNewOptions(bundle, state.path, tokens), &error) else { throw error! }
         self.client = client
-        self.state = state
     }
 
     deinit {
@@ -27,7 +24,7 @@ final class Directory {
     /// Returns a user's key, or nil if the directory proves that there is none.
     func key(of user: String) throws -> Data? {
         let answer = try lookUp(user)
-        if suspect(answer) { throw Misbehavior(message: "have the user check this key another way") }
+        if answer.reverted { throw Misbehavior(message: "have the user check this key another way") }
         return answer.found ? answer.value ?? Data() : nil
     }
 
@@ -35,26 +32,15 @@ final class Directory {
     func trust(_ key: Data?, of user: String) throws {
         let answer = try lookUp(user)
         if answer.value == key { try client.acknowledgeAnswer(answer) }
-        try? FileManager.default.removeItem(at: distrust(Data(user.utf8), key))
     }
 
     private func lookUp(_ user: String) throws -> KeyferryAnswer {
         do {
             return try client.lookup(nil, label: Data(user.utf8))
         } catch {
-            guard let flagged = KeyferryExplain(error)?.answer else { throw error } // which is suspect
+            guard let flagged = KeyferryExplain(error)?.answer else { throw error } // which has reverted set
             return flagged
         }
-    }
-
-    private func suspect(_ answer: KeyferryAnswer) -> Bool {
-        answer.reverted || FileManager.default.fileExists(atPath: distrust(answer.label!, answer.value).path)
-    }
-
-    /// This file outlasts the report's acknowledgement, after which only a lookup of the recovered copy is flagged.
-    private func distrust(_ label: Data, _ value: Data?) -> URL {
-        let digest = SHA256.hash(data: Data([UInt8(label.count)]) + label + (value ?? Data()))
-        return state.appendingPathExtension("distrusted-" + digest.map { String(format: "%02x", $0) }.joined())
     }
 
     /// Adds a key to the user's list, keeping whatever their other devices add meanwhile. After a failure or a crash the key may
@@ -62,11 +48,10 @@ final class Directory {
     func add(key: Data, for user: String) throws {
         var previous = try client.own(nil, label: Data(user.utf8))
         for tries in 1...10 { // a thief with the user's token could win every race
-            let kept = suspect(previous) ? Data() : previous.value ?? Data() // a recovery may have revived a revoked key
+            let kept = previous.reverted ? Data() : previous.value ?? Data() // a recovery may have revived a revoked key
             if kept.range(of: key) != nil { return }
             do {
-                try client.acknowledgeAnswer(client.replace(nil, previous: previous, value: kept + key))
-                return trust(previous.value, of: user) // the key alone may be that very value
+                return try client.acknowledgeAnswer(client.replace(nil, previous: previous, value: kept + key))
             } catch {
                 guard let failure = KeyferryExplain(error), failure.kind == KeyferryKindConflict, !failure.maybeSaved, tries < 10,
                       let winner = failure.winner else { throw error }
@@ -79,15 +64,7 @@ final class Directory {
     func catchUp(_ call: KeyferryCall, show: (KeyferryChange) -> Void) throws -> Bool {
         let report = client.monitor(within: call, timeMs: 20_000, bytes: 1_000_000, progress: nil)!
         for i in 0..<report.changeCount() {
-            let change = report.change(at: i)!
-            if !change.caveat.isEmpty, let value = change.value { // only a revived one has both
-                let note = distrust(change.label!, value)
-                try Data().write(to: note)
-                try FileHandle(forWritingTo: note).synchronize() // before the acknowledgement is stored
-                let folder = Darwin.open(note.deletingLastPathComponent().path, O_RDONLY) // which has the file's name
-                try FileHandle(fileDescriptor: folder, closeOnDealloc: true).synchronize()
-            }
-            show(change)
+            show(report.change(at: i)!)
         }
         try client.acknowledge(report)
         guard let failure = report.failure() else { return true }

@@ -101,10 +101,13 @@ private fun revocation(phone: Directory, tablet: Directory) {
 private fun afterRecovery(phone: Directory, tablet: Directory) {
     for (device in listOf(phone, tablet)) expect(device.catchUp(Call()) {}, true)
     expect(runCatching { tablet.keyOf("kotlin") }.exceptionOrNull() is SecurityException, true)
+    tablet.client.acknowledgeAnswer(tablet.client.own(null, user)) // which nobody has checked
+    phone.addKey("kotlin", "r".toByteArray())
+    expect(String(phone.keyOf("kotlin")!!), "r")
     tablet.trust("kotlin", "pt".toByteArray())
-    expect(String(tablet.keyOf("kotlin")!!), "pt")
-    phone.addKey("kotlin", "p".toByteArray())
-    expect(String(phone.keyOf("kotlin")!!), "p")
+    expect(runCatching { tablet.keyOf("kotlin") }.exceptionOrNull() is SecurityException, true)
+    tablet.trust("kotlin", "r".toByteArray())
+    expect(String(tablet.keyOf("kotlin")!!), "r")
 }
 
 private val chapters = listOf(::beforeMove, ::afterMove, ::beforeCrash, ::afterCrash, ::beforeTheft, ::revocation, ::afterRecovery)

@@ -1,0 +1,176 @@
+package client_test
+
+// A label that a recovery may have taken back stays flagged, whatever is written to it, until the user has checked it.
+
+import (
+	"errors"
+	"os"
+	"testing"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client"
+)
+
+// refusedLookup requires that Lookup withholds a value of Alice's, and returns the answer that is in its error.
+func (p *phone) refusedLookup(value string) client.Answer {
+	p.t.Helper()
+	answer, err := p.Client.Lookup(ctx, []byte("alice"))
+	reverted, ok := errors.AsType[*client.RevertedError](err)
+	if !ok || string(reverted.Answer.Value) != value {
+		p.t.Fatalf("got %q and %v, want %q inside a RevertedError", answer.Value, err, value)
+	}
+	return reverted.Answer
+}
+
+func (p *phone) trustedLookup(value string) {
+	p.t.Helper()
+	answer, err := p.Client.Lookup(ctx, []byte("alice"))
+	if err != nil || string(answer.Value) != value {
+		p.t.Fatalf("got %q and %v, want %q", answer.Value, err, value)
+	}
+}
+
+// distrusting returns a phone that has suffered a loss, and has acknowledged the report of it.
+func (d *directory) distrusting(lose func(*phone) *directory) *phone {
+	p := d.phone(withRecoveryKey)
+	p.recoverTo(lose(p))
+	p.heed()
+	p.restart()
+	return p
+}
+
+func loseAContactsSignUp(p *phone) *directory {
+	kept := p.d.fork()
+	p.d.set("alice", "a good key")
+	p.expect("alice", "a good key", 0)
+	return kept
+}
+
+func TestARevivedKeyIsFlaggedThoughItIsSavedAgainBeforeTheContactWakes(t *testing.T) {
+	run(t, func(_ *testing.T, d *directory) {
+		p := d.phone(withRecoveryKey)
+		p.recoverTo(loseAContactsRevocation(p))
+		p.d.set("alice", "a stolen key")
+		p.heed()
+		p.refusedLookup("a stolen key")
+	})
+}
+
+func TestAReportsAcknowledgementFreesNoValueOfARevivedLabel(t *testing.T) {
+	for loss, lose := range map[string]func(*phone) *directory{"a revocation": loseAContactsRevocation, "a sign-up": loseAContactsSignUp} {
+		for sequel, then := range map[string]func(*phone){
+			"at once":      func(*phone) {},
+			"after a move": func(p *phone) { p.d.migrate(); p.heed() },
+			"after a second recovery": func(p *phone) {
+				p.recoverTo(p.d)
+				p.heed()
+			},
+		} {
+			t.Run(loss+", "+sequel, func(t *testing.T) {
+				run(t, func(t *testing.T, d *directory) {
+					p := d.distrusting(lose)
+					then(p)
+					p.refusedLookup(map[string]string{"a revocation": "a stolen key"}[loss])
+					p.d.set("alice", "an edit")
+					p.restart()
+					check(t, p.Acknowledge(ctx, p.refusedLookup("an edit")))
+					p.restart()
+					p.trustedLookup("an edit")
+					p.d.set("alice", "a later key")
+					p.trustedLookup("a later key")
+				})
+			})
+		}
+	}
+}
+
+func TestTheLastVerifiedValuesReturnEndsTheDistrust(t *testing.T) {
+	run(t, func(_ *testing.T, d *directory) {
+		p := d.distrusting(loseAContactsRevocation)
+		p.d.set("alice", "a good key")
+		p.trustedLookup("a good key")
+		p.restart()
+		p.d.set("alice", "a later key")
+		p.trustedLookup("a later key")
+	})
+}
+
+func TestOnlyTheAnswerOfARevertedErrorSaysThatTheUserHasChecked(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone(withRecoveryKey)
+		p.recoverTo(loseARevocation(p))
+		owned := p.own("alice")
+		first, err := p.LookupVersion(ctx, 0, []byte("alice"), 0)
+		check(t, err)
+		p.heed()
+		check(t, errors.Join(p.Acknowledge(ctx, owned), p.Acknowledge(ctx, first)))
+		check(t, p.Acknowledge(ctx, p.refusedLookup("a stolen key")))
+		p.trustedLookup("a stolen key")
+	})
+}
+
+func TestACheckFromBeforeARecoveryEndsNoDistrust(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.distrusting(loseAContactsRevocation)
+		kept := p.d.fork()
+		p.d.set("alice", "a repair")
+		repair := p.refusedLookup("a repair")
+		p.recoverTo(kept)
+		p.heed()
+		check(t, p.Acknowledge(ctx, repair))
+		p.refusedLookup("a stolen key")
+	})
+}
+
+func TestAnOwnerIsGivenTheFlagUntilItChoosesAValue(t *testing.T) {
+	for name, choose := range map[string]func(*phone, client.Answer){
+		"it saves one": func(p *phone, base client.Answer) { check(p.t, second(p.Replace(ctx, base, []byte("a repair")))) },
+		"it expects one": func(p *phone, _ client.Answer) {
+			p.await("a repair")
+			p.d.set("alice", "a repair")
+			p.monitor()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p := d.distrusting(loseARevocation)
+				p.d.set("alice", "an edit")
+				base := p.own("alice")
+				if report := p.monitor("an edit"); !base.Reverted || !report.Owned[0].Reverted {
+					t.Fatal("an edit of a revived key has no flag")
+				}
+				choose(p, base)
+				p.restart()
+				p.d.set("alice", "an edit of the repair")
+				if p.own("alice").Reverted {
+					t.Error("the label is still flagged")
+				}
+			})
+		})
+	}
+}
+
+// Release 0.7.0 stored these states after the stories that their names tell.
+func TestAStateOfRelease070KeepsItsFlags(t *testing.T) {
+	for name, flagged := range map[string]bool{
+		"report-acknowledged": true, "absence-reported": true, "answer-acknowledged": false, "owner-repaired": false,
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				if name != "absence-reported" {
+					d.set("alice", "a stolen key")
+				}
+				d.postNotice(*d.abandon(), offlineKey)
+				if request, err := os.ReadFile("testdata/state-11-" + name + ".request"); err == nil {
+					check(t, second(d.RoundTrip(ctx, urls(1)[0], &api.Request{Op: api.OpUpdate, Body: request, Token: "owner of alice"})))
+				}
+				p := d.phoneFrom("state-11-"+name, withRecoveryKey)
+				p.heed()
+				d.set("alice", "an edit")
+				if got := p.expect("alice", "an edit", 0).Reverted; got != flagged {
+					t.Errorf("Reverted is %v", got)
+				}
+			})
+		})
+	}
+}
