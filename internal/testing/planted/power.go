@@ -9,10 +9,13 @@ package planted
 func (b Bug) LosingPower() Bug {
 	b.Edits = append([]Edit{
 		{"internal/host/os.go", `"sync"`, `"sync"; "strconv"; "syscall"`},
-		{"internal/host/os.go", "return &osFile{File: f}, nil", `if info, err := f.Stat(); err == nil && flags&os.O_CREATE != 0 {
-				noteSynced(info)
+		{"internal/host/os.go", "return d.open(name, os.O_CREATE|os.O_EXCL)", `file, err := d.open(name, os.O_CREATE|os.O_EXCL)
+			if err == nil {
+				if info, err := file.(*osFile).Stat(); err == nil {
+					noteSynced(info)
+				}
 			}
-			return &osFile{File: f}, nil`},
+			return file, err`},
 		{"internal/host/os.go", "type osFile struct {", syncedLengths + "type osFile struct {"},
 		{"internal/admin/local/child.go", `"syscall"`, `"syscall"; "keyferry.example/keyferry/internal/host"; "keyferry.example/keyferry/internal/admin/deploy"`},
 		{"internal/admin/local/child.go", "w := newWiring(nodeDir)", "host.LoseUnsynced(deploy.Data(nodeDir), nodeDir); w := newWiring(nodeDir)"},
