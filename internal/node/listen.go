@@ -34,11 +34,13 @@ func (n *node) listen(ctx context.Context, tasks *errgroup.Group) error {
 // Listen takes one of a node's addresses. A host's name stands for every interface, since it may
 // resolve to a load balancer, or on the machine itself to loopback.
 func Listen(address string) (net.Listener, error) {
-	if host, port, _ := net.SplitHostPort(address); host != "localhost" && net.ParseIP(host) == nil {
+	if host, port, _ := net.SplitHostPort(address); takesEveryInterface(host) {
 		address = ":" + port
 	}
 	return net.Listen("tcp", address)
 }
+
+func takesEveryInterface(host string) bool { return host != "localhost" && net.ParseIP(host) == nil }
 
 func (n *node) wrap(l net.Listener, phones bool) net.Listener {
 	if n.Wrap == nil {

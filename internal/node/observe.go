@@ -27,15 +27,15 @@ func Observatory(metrics prometheus.Gatherer, ready func() bool) *http.ServeMux 
 	mux.Handle("GET /metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "running") })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) { writeReadiness(w, ready()) })
-	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
-	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("GET "+profilesPath, pprof.Index)
+	mux.HandleFunc("GET "+profilesPath+"profile", pprof.Profile)
 	return mux
 }
 
 func (n *node) observatory() http.Handler {
 	mux := Observatory(prometheus.Gatherers{n.process, n.ownTraffic()}, n.ready)
 	mux.HandleFunc("GET /readyz/{log}", func(w http.ResponseWriter, r *http.Request) { writeReadiness(w, n.readyFor(r.PathValue("log"))) })
-	return mux
+	return keepProfilesAt(n.self.Metrics, mux)
 }
 
 func writeReadiness(w http.ResponseWriter, ready bool) {

@@ -143,7 +143,7 @@ type NodeSpec struct {
 	Public string `toml:"public,omitempty"`
 	// URL is only for the registrar. Phones are given it in place of the `public` address, as when a load balancer stands in front.
 	URL string `toml:"url,omitempty"`
-	// Metrics is the `HOST:PORT` for /metrics, /healthz and /readyz. They have no authentication, so keep the address private.
+	// Metrics is the `HOST:PORT` for /metrics, /healthz and /readyz. They have no authentication, so keep the address private. A host's name stands for every interface.
 	Metrics string `toml:"metrics,omitempty"`
 	// Memory is the most memory that the process may use, and is at least 64 MiB. The operating system's page cache is extra.
 	Memory Bytes `toml:"memory,omitempty"`
