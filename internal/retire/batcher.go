@@ -12,7 +12,7 @@ import (
 )
 
 // batcher saves a cohort's statements: in a log first, and then on the disk. Those that arrive
-// together share both writes. So once the batcher exists, a log has every mark that the journal has.
+// together share both writes. So a log has every mark that the journal has, until a recovery loses some and the era changes.
 //
 // A write to a log returns only with the next head. So that a statement need not wait for the write
 // before its own, writes overlap: each claims the numbers that it would get if all earlier ones
@@ -24,7 +24,10 @@ type batcher struct {
 	marks   *series // as far as the journal has it; only the oldest unfinished write may use it
 	rounds  *host.Rounds[mark, *write]
 
-	// Only the round that is under way uses these two.
+	era int64 // in which it was last levelled; guarded by Registrar.changing
+
+	// Only the round that is under way uses ahead and last. It holds turn, which level takes to start the series again.
+	turn  *host.Slots
 	ahead series // where the next write starts
 	last  *write
 	// astray says that a write did not end where the next one started.
@@ -44,9 +47,9 @@ const (
 	allWritesEachPeriod = 256
 )
 
-// newBatcher gives a cohort's journal and the logs each other's marks.
+// newBatcher returns one that is level with the logs.
 func (r *Registrar) newBatcher(h *history, e *entry) (*batcher, error) {
-	b := &batcher{life: r.life, host: r.env.Host, journal: e.open.journal, marks: r.logs.seriesAfterSeal("statements-1", h.log, []byte(e.Cohort.Name))}
+	b := &batcher{life: r.life, host: r.env.Host, journal: e.open.journal, turn: host.NewSlots(r.env.Host, 1, 1)}
 	b.rounds = host.NewRounds(r.env.Host, func(marks []mark) (*write, error) {
 		return b.start(marks, func(err error) {
 			if err != nil {
@@ -60,18 +63,40 @@ func (r *Registrar) newBatcher(h *history, e *entry) (*batcher, error) {
 		share := allWritesEachPeriod / max(len(r.manifest.Load().Entries), 1)
 		return b.period() / time.Duration(max(min(share, writesEachPeriod), 1))
 	}
-	if h.receipt != nil && e.open.finished() {
-		return b, nil
-	}
-	if next := r.env.Layout().Successor(h.log.Name); b.journal.damagedAt >= 0 && next != nil && len(next.Cells) > 0 { // where the series starts
-		if err := b.cutAtDamage(); err != nil {
-			return nil, err
-		}
-	}
-	if err := b.exchange(); err != nil {
+	if err := r.level(b, h, e); err != nil {
 		return nil, err
 	}
 	return b, nil
+}
+
+// level gives a cohort's journal and the logs each other's marks, once in each era. It must run alone.
+func (r *Registrar) level(b *batcher, h *history, e *entry) error {
+	era := r.era()
+	if b.era == era {
+		return nil
+	}
+	if err := b.turn.Take(b.life, host.Forever); err != nil {
+		return err
+	}
+	defer b.turn.Release()
+	if err := b.await(b.last); err != nil {
+		return err
+	}
+	first := b.marks == nil
+	b.last, b.marks = nil, r.logs.seriesAfterSeal("statements-1", h.log, []byte(e.Cohort.Name))
+	if h.receipt != nil && e.open.finished() {
+		return nil
+	}
+	if next := r.env.Layout().Successor(h.log.Name); first && b.journal.damagedAt >= 0 && next != nil && len(next.Cells) > 0 { // where the series starts
+		if err := b.cutAtDamage(); err != nil {
+			return err
+		}
+	}
+	if err := b.exchange(); err != nil {
+		return err
+	}
+	b.era = era
+	return nil
 }
 
 func (b *batcher) period() time.Duration {
@@ -155,6 +180,10 @@ func packMarks(marks []mark) [][]byte {
 
 // start begins a write, which calls report when it ends.
 func (b *batcher) start(marks []mark, report func(error)) (*write, error) {
+	if err := b.turn.Take(b.life, host.Forever); err != nil {
+		return nil, err
+	}
+	defer b.turn.Release()
 	earlier := b.last
 	if earlier == nil || b.astray.Load() {
 		if err := b.await(earlier); err != nil {

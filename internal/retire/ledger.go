@@ -185,8 +185,8 @@ func (r *Registrar) recoverCohort(h *history, m *manifest, e *entry) error {
 			return err
 		}
 	}
-	if e.open.batcher.Load() != nil {
-		return nil
+	if b := e.open.batcher.Load(); b != nil {
+		return r.level(b, h, e)
 	}
 	b, err := r.newBatcher(h, e)
 	e.open.batcher.Store(b)

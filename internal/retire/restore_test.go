@@ -202,3 +202,21 @@ func TestLogsRetireOldestFirst(t *testing.T) {
 		c.must(c.Retire(c.ctx, log, dir))
 	}
 }
+
+// The log that had the statements is recovered from a backup that lacks them, and leaves the cluster file.
+func TestARunningRegistrarWritesBackWhatARecoveryLost(t *testing.T) {
+	c := newCluster(t, 5, "old", "new", "third")
+	c.must(c.enrol("phones", 4))
+	c.seal("old")
+	c.must(c.closeAll("phones", 3))
+	old, recovered := c.logs["old"], c.logs["third"]
+	put(recovered, protocol.RecordItem(chain.TopicFinal, old.Config.Hash(), chain.EncodeFinal(old.Head())))
+	put(recovered, protocol.RecordItem(chain.TopicRecovery, recovered.Config.Hash(), []byte("a notice")))
+	c.world.Layout.Log("new").Cells = nil
+	c.must(c.send(c.statement("phones", 3)))
+	c.restore(nil)
+	roll, err := protocol.Cohorts.Call(c.ctx, c.Net, "registrar", new(old.Config.Hash()), time.Minute)
+	if c.must(err); roll.Cohorts[0].Closed != 4 {
+		t.Errorf("the logs have %d of the 4 statements", roll.Cohorts[0].Closed)
+	}
+}
