@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,7 @@ func (a *app) lookupCommand() *cobra.Command {
 	version := cmd.Flags().Uint32("version", 0, "look up this version of the label, in place of the current one")
 	logName := cmd.Flags().String("log", "", "the log whose version numbers --version refers to (default the oldest)")
 	allowReverted := cmd.Flags().Bool("allow-reverted", false, "print even a value that a recovery may have brought back, with a warning")
+	checked := cmd.Flags().String("checked", "", "end a recovery's flag if the label has this `value`, which its owner has told you (empty for none)")
 	bytesOf := base64Flag(cmd)
 	return a.asPhone(cmd, func(ctx context.Context, h handset, args []string) error {
 		label, err := bytesOf(args[0])
@@ -30,6 +32,11 @@ func (a *app) lookupCommand() *cobra.Command {
 			answer, err = h.lookupVersion(ctx, *logName, label, kt.Version(*version))
 		case *logName != "":
 			err = usagef("--log goes with --version: the current value is in whichever log the label lives in")
+		case cmd.Flags().Changed("checked"):
+			var value []byte
+			if value, err = bytesOf(*checked); err == nil {
+				answer, err = h.lookupChecked(ctx, label, value)
+			}
 		default:
 			answer, err = h.Lookup(ctx, label)
 		}
@@ -37,12 +44,23 @@ func (a *app) lookupCommand() *cobra.Command {
 		case flagged && *allowReverted:
 			answer = reverted.Answer
 		case flagged:
-			return fmt.Errorf("%w. To see the value, add --allow-reverted", err)
+			return fmt.Errorf("%w. To see the value, add --allow-reverted. Once its owner has confirmed it, run `keyferry monitor`, and add --checked VALUE", err)
 		case err != nil:
 			return err
 		}
 		return a.printAnswer(h, answer, describeAnswer(answer, cmd.Flags().Changed("version")))
 	})
+}
+
+// lookupChecked is Lookup for a user who has been told the label's value by its owner.
+func (h handset) lookupChecked(ctx context.Context, label, value []byte) (client.Answer, error) {
+	answer, err := h.Lookup(ctx, label)
+	if reverted, flagged := errors.AsType[*client.RevertedError](err); flagged && bytes.Equal(reverted.Answer.Value, value) {
+		if err = h.Acknowledge(ctx, reverted.Answer); err == nil {
+			return h.Lookup(ctx, label)
+		}
+	}
+	return answer, err
 }
 
 func (h handset) lookupVersion(ctx context.Context, logName string, label []byte, v kt.Version) (client.Answer, error) {
