@@ -120,6 +120,15 @@ func TestOnlyOpenViewsOnAGuardedDiskAreGuarded(t *testing.T) {
 }
 
 func TestEvictionsByTheSystemAreNoticed(t *testing.T) {
+	noticeAnEviction(t, func(page []byte) { t.Log(Resident(page)[0]) }) // a fault that nothing foresaw
+}
+
+// That is how a fault looks if Linux has not counted it.
+func TestEvictionsAreNoticedWithNoFault(t *testing.T) {
+	noticeAnEviction(t, func([]byte) {})
+}
+
+func noticeAnEviction(t *testing.T, touch func(page []byte)) {
 	file, view := mapFile(t, 4)
 	first, last := view[:pageSize], view[3*pageSize:]
 	if !Cached(view) {
@@ -132,7 +141,7 @@ func TestEvictionsByTheSystemAreNoticed(t *testing.T) {
 	if err := unix.Fadvise(int(file.(*osFile).Fd()), 0, 0, unix.FADV_DONTNEED); err != nil {
 		t.Fatal(err)
 	}
-	populate(first) // a fault that nothing foresaw. Linux does not count a plain read's if the runtime's signal to yield interrupts it
+	touch(first)
 	for deadline := time.Now().Add(time.Minute); Cached(last); time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatal("an evicted page still counts as cached")

@@ -54,7 +54,11 @@ const manyBlocked = 100
 // quietRounds is the least gap between two surveys, while faults are few. Those cost less than a survey would.
 const quietRounds = 30
 
-// watchEvictions surveys all views again whenever the process has waited in a fault, since the system tells nobody what it evicts.
+// idleRounds is the most gap. Linux does not count a slow fault that the runtime's signal to yield has interrupted.
+const idleRounds = 100
+
+// watchEvictions surveys all views again whenever the process has waited in a fault, and now and then besides,
+// since the system tells nobody what it evicts.
 func watchEvictions() {
 	var seen, surveyed int64 // counts of faults
 	for rested := quietRounds; ; rested++ {
@@ -63,7 +67,7 @@ func watchEvictions() {
 		faults := int64(used.Majflt)                //nolint:unconvert // it is narrower on some processors
 		noteMisses(int32(min(faults-seen, manyMisses)))
 		seen = faults
-		if faults != surveyed && (Missing() || rested >= quietRounds) || Blocked() > manyBlocked {
+		if faults != surveyed && (Missing() || rested >= quietRounds) || rested >= idleRounds || Blocked() > manyBlocked {
 			surveyed, rested = faults, 0
 			evicting.Store(surveyViews())
 		} else {
