@@ -22,15 +22,15 @@ func TestHurriedLabelSeeds(t *testing.T) {
 			w := sim.New(t, seed)
 			s := drawShape(w)
 			s.movers, s.lookups = 2, w.Rand.IntN(3)
-			newCluster(t, w, s).raceHurriedLabels()
+			newCluster(t, w, s).raceHurriedLabels(seed%2 == 0)
 		})
 	}
 }
 
 // delayMovers makes half of the movers' writes late by up to some time, and counts their scans of one rank.
-// From their first scan of frozen labels until the first of those, the other half is late too, and no tombstone arrives.
+// If it is to insist, then from their first scan of frozen labels until the first of those, the other half is late too, and no tombstone arrives.
 // Otherwise the move could end while a fault keeps every phone waiting, before any update has met a frozen label.
-func (c *cluster) delayMovers(most time.Duration) (hurried *int) {
+func (c *cluster) delayMovers(most time.Duration, insist bool) (hurried *int) {
 	hurried = new(int)
 	frozen := false
 	c.Net.Delay = func(m sim.Message) time.Duration {
@@ -40,7 +40,7 @@ func (c *cluster) delayMovers(most time.Duration) (hurried *int) {
 		case m.Method == protocol.Frozen.Name && json.Unmarshal(m.Body, &scan) == nil && scan.To == scan.From+1:
 			*hurried++
 		case m.Method == protocol.Frozen.Name:
-			frozen = frozen || !scan.Ahead
+			frozen = frozen || insist && !scan.Ahead
 		case m.Method == protocol.Put.Name && frozen && *hurried == 0 && strings.HasPrefix(m.To.Name, "old-"):
 			return time.Hour
 		case m.Method == protocol.Put.Name && c.Chance(0.5):
@@ -53,10 +53,11 @@ func (c *cluster) delayMovers(most time.Duration) (hurried *int) {
 	return hurried
 }
 
-func (c *cluster) raceHurriedLabels() {
+// raceHurriedLabels lets tombstones arrive before the first hurry, unless it is to insist on a hurry.
+func (c *cluster) raceHurriedLabels(insist bool) {
 	c.awaitServing()
 	labels, private := c.accounts(8), c.confide(4)
-	hurried := c.delayMovers(c.Between(time.Second, 8*time.Second))
+	hurried := c.delayMovers(c.Between(time.Second, 8*time.Second), insist)
 	load, phones := c.traffic(labels)
 	for _, label := range labels {
 		phone := c.newPhone()
@@ -78,13 +79,13 @@ func (c *cluster) raceHurriedLabels() {
 	c.Operator.Host.Go(func() { c.persist(func() error { return c.operator.Start(ctx, "old", operator.Pace{}) }) })
 	c.Sleep(c.Between(10*time.Second, 20*time.Second))
 	nemesis.stop()
-	c.eventually(3*time.Minute, "a label moves out of turn", func() bool { return *hurried > 0 })
+	c.eventually(3*time.Minute, "a label moves out of turn", func() bool { return *hurried > 0 || !insist })
 	c.migrate("old", operator.Pace{})
 	c.eventually(time.Minute, "each private label has moved and is erased", func() bool { return erased == len(private) })
 	load.stop()
 	c.Sleep(10 * time.Second) // for the last late write
 	c.awaitServing()
-	if p := c.progress(); p.Moved != p.Total || p.Frozen != 0 || *hurried == 0 {
+	if p := c.progress(); p.Moved != p.Total || p.Frozen != 0 || insist && *hurried == 0 {
 		c.fail("after %d scans out of turn, the move stands at %+v", *hurried, p)
 	}
 	c.checkWithheld(private...)

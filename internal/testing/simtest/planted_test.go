@@ -41,7 +41,11 @@ var symptoms = map[string]*regexp.Regexp{
 	"unverified-signature":  badSignature,
 
 	"stale-trail": wrongPath,
+
+	"late-copy-replaces-an-update": revivedValue,
 }
+
+var revivedValue = regexp.MustCompile(`holds .*, which was refused, never sent or applied twice`)
 
 var wrongPath = regexp.MustCompile(`has a cached path at entry \d+ that differs.*`)
 
@@ -54,7 +58,7 @@ var unbackedVote = regexp.MustCompile(`has voted on epoch \d+, and says|the lend
 var lateRow = regexp.MustCompile(`a late row became current.*`)
 
 func TestPlantedBugsAreCaught(t *testing.T) {
-	for _, bug := range slices.Concat(planted.Bugs, planted.Publishing, planted.Borrowing, planted.Clearing, planted.Signing, planted.Caching) {
+	for _, bug := range slices.Concat(planted.Bugs, planted.Publishing, planted.Borrowing, planted.Clearing, planted.Signing, planted.Caching, planted.Hurrying) {
 		t.Run(bug.Name, func(t *testing.T) {
 			overlay, err := bug.Overlay("../../..", t.TempDir())
 			if err != nil {
@@ -70,6 +74,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				run = "^TestPublishSeeds$"
 			case oldValue:
 				run = "^Test(ThawedSeeds|AMoveWaitsFor.*|FormerVoters.*)$"
+			case revivedValue:
+				run = "^TestHurriedLabelSeeds$"
 			case wrongPath:
 				run = "^TestTrailSeeds$"
 			case badSignature:
