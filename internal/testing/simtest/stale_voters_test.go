@@ -160,3 +160,16 @@ func (c *cluster) machinesCalled(names []string) (machines []*sim.Machine) {
 	}
 	return machines
 }
+
+// The leader runs on, and so has no lease to wait for.
+func TestTwoFollowersRestartsHoldAMoveUpForNoLease(t *testing.T) {
+	c, _ := movingAtFive(t, 1, 1, 1)
+	leader := c.leader("old")
+	restartAll(slices.DeleteFunc(c.machines(c.Layout.Log("old").Sequencers), func(m *sim.Machine) bool { return m == leader }))
+	before := c.progress().Moved
+	c.Sleep(15 * time.Second)
+	if waits := status(c, protocol.SequencerStatus, c.leader("old").Name).Clearing.AwaitsLeases; waits || c.progress().Moved < before+45 {
+		t.Errorf("%d labels have moved in 15 s, and the leader says that it waits: %t", c.progress().Moved-before, waits)
+	}
+	c.eventually(time.Minute, "all have moved", func() bool { return c.progress().Done })
+}
