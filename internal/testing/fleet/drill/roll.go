@@ -18,12 +18,9 @@ const (
 	finished
 )
 
-const (
-	// After firstLoan, a step that has not ended may be lent to another shard too. Each such loan lasts twice as long.
-	firstLoan = 3 * time.Second
-	// refusedLoan outlasts a server's longest postponement, so that no sleeper gets round one by way of another shard.
-	refusedLoan = 45 * time.Second
-)
+// loanLength is how long a shard may say nothing of a step before that counts as lost, and is lent again. It outlasts any request
+// and a server's longest postponement, since no real phone has a twin that repeats a slow step.
+const loanLength = 45 * time.Second
 
 // errand is one step of one sleeper.
 type errand struct {
@@ -58,9 +55,8 @@ type roll struct {
 
 // term is the latest loan of a step.
 type term struct {
-	shard  int
-	length time.Duration
-	ends   time.Time
+	shard int
+	ends  time.Time
 }
 
 func newRoll(states [][]byte) *roll {
@@ -78,19 +74,19 @@ func newRoll(states [][]byte) *roll {
 func (r *roll) lend(q request, now time.Time) (l loan) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	add := func(sleeper int, length time.Duration) {
-		l.Errands, r.lent[sleeper] = append(l.Errands, r.errands[sleeper]), &term{q.Shard, length, now.Add(length)}
+	add := func(sleeper int) {
+		l.Errands, r.lent[sleeper] = append(l.Errands, r.errands[sleeper]), &term{q.Shard, now.Add(loanLength)}
 	}
 	for s := proving; s <= min(q.Latest, closing); s++ {
 		for ; len(l.Errands) < q.Most && len(r.waiting[s]) > 0; r.waiting[s] = r.waiting[s][1:] {
-			add(r.waiting[s][0], firstLoan)
+			add(r.waiting[s][0])
 		}
 		for sleeper, t := range r.lent {
 			if len(l.Errands) >= q.Most {
 				break
 			}
 			if r.errands[sleeper].Step == s && t.shard != q.Shard && now.After(t.ends) {
-				add(sleeper, 2*t.length)
+				add(sleeper)
 			}
 		}
 	}
@@ -107,7 +103,7 @@ func (r *roll) settle(o *outcome, now time.Time) (first bool) {
 	case t == nil || e.Step != o.Step:
 		return false
 	case o.Refusal != "":
-		t.ends = now.Add(max(refusedLoan, t.length))
+		t.ends = now.Add(loanLength)
 		return false
 	}
 	delete(r.lent, o.Sleeper)

@@ -36,16 +36,16 @@ func TestARollLendsEachStepInTurn(t *testing.T) {
 	settle(outcome{Sleeper: 0, State: []byte{7}, Bytes: 100}, true)
 	settle(outcome{Sleeper: 0}, false)
 	lend(0, closing, 0, 1, int(proving)) // before the other's closing
-	lend(1, proving, firstLoan)
-	lend(0, proving, 2*firstLoan) // never twice to one shard
-	lend(1, proving, 2*firstLoan, 1, int(proving))
+	lend(1, proving, loanLength)
+	lend(0, proving, 2*loanLength) // never twice to one shard
+	lend(1, proving, 2*loanLength, 1, int(proving))
 	settle(outcome{Sleeper: 1, Failure: "a lie"}, true)
 	if e := lend(1, closing, 0, 0, int(closing))[0]; e.State[0] != 7 || e.Bytes != 100 {
 		t.Fatalf("the closing does not go on from the proof: %+v", e)
 	}
 	settle(outcome{Sleeper: 0, Step: closing, Refusal: "come back later"}, false)
-	lend(0, closing, refusedLoan)
-	lend(0, closing, 2*refusedLoan, 0, int(closing))
+	lend(0, closing, loanLength)
+	lend(0, closing, 2*loanLength, 0, int(closing))
 	settle(outcome{Sleeper: 0, Step: closing}, true)
 	settle(outcome{Sleeper: 0, Step: closing}, false)
 	if <-r.finished; !r.lend(request{0, closing, 1}, began).Last {
@@ -59,12 +59,14 @@ func TestOtherShardsCloseTheSleepersOfAStarvedOne(t *testing.T) {
 	defer gone.Close()
 	var rolls []*roll
 	var addresses []string
+	began := time.Now()
+	hasty := func() time.Time { return began.Add(15 * time.Since(began)) } // so that a loan lapses in 3 s
 	for range 2 {
 		r, calls := newRoll(make([][]byte, sleepers)), http.NewServeMux()
-		calls.Handle(lendPath, serveGob(func(q *request) (loan, error) { return r.lend(*q, time.Now()), nil }))
+		calls.Handle(lendPath, serveGob(func(q *request) (loan, error) { return r.lend(*q, hasty()), nil }))
 		calls.Handle(settlePath, serveGob(func(told *outcomes) (bool, error) {
 			for i := range told.All {
-				r.settle(&told.All[i], time.Now())
+				r.settle(&told.All[i], hasty())
 			}
 			return true, nil
 		}))

@@ -40,7 +40,7 @@ var scheduledTargets = []string{oldLeader, newLeader, voterMachine, lookupServer
 const lostResidue = 7
 
 // story loses a lookup server last, when the others have the least memory to spare.
-const story = "30:old-leader:20s,45:new-leader:20s,60:voter-machine:20s,75:lookup-server:20s"
+const story = "30:old-leader:20s,45:new-leader:20s,60:voter-machine:20s,75:lookup-server:40s"
 
 const (
 	// A fault's period begins inFlight before the kill, since an operation counts in the second in which it was scheduled,
