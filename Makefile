@@ -156,7 +156,7 @@ test-chart:
 	$(TEST) -count=1 ./internal/admin/deploy/kube -run Chart -chart
 
 # The last release, built from its commit. The underscore hides its source from any `go list ./...` that runs meanwhile.
-RELEASE := a4ed8516
+RELEASE := a753aa65
 last-release: bin/keyferry-$(RELEASE)
 bin/keyferry-$(RELEASE):
 	rm -rf bin/_release && mkdir -p bin/_release && git archive $(RELEASE) | tar -x -C bin/_release

@@ -96,11 +96,7 @@ func TestRollingUpgrade(t *testing.T) {
 
 	op := operator.Operator{Host: host.OS{}, Net: r.Net(), Layout: r.Layout}
 	r.must(op.Start(t.Context(), "old", operator.Pace{Rate: 40}))
-	// A log's sequencers cannot go back to release 0.6.1 once all have left it. So one stays, until the way back has been tried.
-	unless := func(role string, order []string) []string {
-		return slices.DeleteFunc(slices.Clone(order), func(name string) bool { return *upgradeFrom != "" && strings.Contains(name, role) })
-	}
-	r.roll(later, earlier, unless("-seq-3", sequencersLast))
+	r.roll(later, earlier, sequencersLast)
 	r.roll(earlier, later, sequencersLast)
 	r.roll(later, earlier, sequencersFirst)
 	r.operate(later)
@@ -110,11 +106,11 @@ func TestRollingUpgrade(t *testing.T) {
 			t.Fatal("the move has not gone on after the upgrade")
 		}
 	}
-	r.roll(earlier, later, unless("-seq-", sequencersFirst))
+	r.roll(earlier, later, sequencersFirst)
 	if p := must(op.Progress(t.Context(), "old")); p.Moved == 0 || p.Done {
 		t.Errorf("the rolls ended with %d of %d labels moved, which is not the middle of a move", p.Moved, p.Total)
 	}
-	r.roll(later, earlier, sequencersLast) // a server of release 0.6.1 acknowledges no horizon
+	r.roll(later, earlier, sequencersLast)
 	r.must(op.Start(t.Context(), "old", operator.Pace{Rate: operator.DefaultRate}))
 	must(op.Await(t.Context(), "old", func(operator.Progress) {}))
 	stop()
@@ -123,11 +119,8 @@ func TestRollingUpgrade(t *testing.T) {
 	r.command(later, "migrate", "seal", "--now")
 	r.command(later, "erase", "erased-after-the-seal")
 	r.command(later, "monitor", "--device=closer")
-	r.roll(earlier, later, unless("-seq-", sequencersFirst))
-	record := []string{"receipt", "record"}
-	if *upgradeFrom == "" { // release 0.6.1 has no brake
-		record = append(record, "--override=a test cannot wait for the window")
-	}
+	r.roll(earlier, later, sequencersFirst)
+	record := []string{"receipt", "record", "--override=a test cannot wait for the window"}
 	for _, args := range [][]string{{"cohort", "freeze"}, record, {"receipt", "verify"}, {"retire"}} {
 		r.command(earlier, args...)
 	}
@@ -209,6 +202,19 @@ const idleAccounts = 24_000
 // startWith has a program make a deployment with every role, run it and import some accounts.
 func startWith(t *testing.T, program string) *rig {
 	shape := local.Shape{Witnesses: 3, Followers: 1, Replicas: 2, Lookups: 2, Unshared: true, PartitionBits: 4, Cores: 2, Period: 200 * time.Millisecond, IdleLease: 6 * time.Second, TokenRate: 1e6, Audited: true, ClosingAuditor: true}
+	r := deployWith(t, program, shape)
+	dir := r.Dir
+	var accounts []byte
+	for i := range idleAccounts {
+		accounts = fmt.Appendf(accounts, `{"label": "idle-%d", "value_hex": "%x"}`+"\n", i, "key")
+	}
+	r.must(os.WriteFile(filepath.Join(dir, "accounts.jsonl"), accounts, 0o600))
+	execute(t, program, "import", "--dir", dir, filepath.Join(dir, "accounts.jsonl"))
+	return r
+}
+
+// deployWith has a program make a deployment, and runs it.
+func deployWith(t *testing.T, program string, shape local.Shape) *rig {
 	spec, draft := shape.Spec(), must(local.Prepare(t.TempDir(), shape)) // for its free ports
 	defer draft.Close()
 	for _, m := range spec.Members() {
@@ -223,13 +229,6 @@ func startWith(t *testing.T, program string) *rig {
 	t.Cleanup(r.close)
 	r.must(r.Start(t.Context()))
 	r.must(r.WaitReady(t.Context()))
-
-	var accounts []byte
-	for i := range idleAccounts {
-		accounts = fmt.Appendf(accounts, `{"label": "idle-%d", "value_hex": "%x"}`+"\n", i, "key")
-	}
-	r.must(os.WriteFile(filepath.Join(dir, "accounts.jsonl"), accounts, 0o600))
-	execute(t, program, "import", "--dir", dir, filepath.Join(dir, "accounts.jsonl"))
 	return r
 }
 
