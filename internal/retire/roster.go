@@ -11,9 +11,6 @@ import (
 	"iter"
 	"unicode/utf8"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	"keyferry.example/keyferry/internal/platform/wire/textfile"
 	"keyferry.example/keyferry/kt/receipt"
 )
@@ -45,7 +42,7 @@ func Keys(keys []receipt.DeviceKey) Roster {
 // hide a key is an error.
 func ReadRoster(text io.Reader) Roster {
 	return func(yield func(receipt.DeviceKey, error) bool) {
-		lines := bufio.NewScanner(transform.NewReader(text, unicode.BOMOverride(transform.Nop)))
+		lines := bufio.NewScanner(textfile.Decode(text))
 		lines.Buffer(make([]byte, maxRosterLine), maxRosterLine)
 		lines.Split(scanLine)
 		number := 1

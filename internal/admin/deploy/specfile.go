@@ -5,14 +5,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/pelletier/go-toml/v2/unstable"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/internal/platform/wire/textfile"
@@ -58,8 +57,7 @@ func readText(path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content)
-	return text, err
+	return io.ReadAll(textfile.Decode(bytes.NewReader(content)))
 }
 
 func parseSpec(path string, text []byte) (*Spec, error) {

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/platform/wire/textfile"
 	"keyferry.example/keyferry/internal/publish"
 )
 
@@ -157,7 +158,7 @@ func (l *rowList) UnmarshalJSON(text []byte) error {
 func readBatch(w http.ResponseWriter, from io.ReadCloser) (_ []json.RawMessage, allowStale bool, _ error) {
 	deadlines := http.NewResponseController(w)
 	_ = deadlines.SetReadDeadline(time.Now().Add(transitLimit)) // any real connection has deadlines
-	body, err := io.ReadAll(asText(http.MaxBytesReader(w, from, maxRequestBytes)))
+	body, err := io.ReadAll(textfile.Decode(http.MaxBytesReader(w, from, maxRequestBytes)))
 	if err != nil {
 		return nil, false, err
 	}

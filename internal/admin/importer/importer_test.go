@@ -157,3 +157,11 @@ func FuzzScan(f *testing.F) {
 		})
 	})
 }
+
+func TestHalfAPairInAUTF16FileIsNotTakenForAnotherLabel(t *testing.T) {
+	text, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(good + `{"label": "cut?", "value": "AP8="}`)
+	_, err := Check(t.Context(), strings.NewReader(strings.Replace(text, "?\x00", "\x3d\xd8", 1)))
+	if bad, ok := errors.AsType[*LineError](err); !ok || bad.Line != 2 || !strings.Contains(err.Error(), "surrogate") {
+		t.Errorf("got %v", err)
+	}
+}

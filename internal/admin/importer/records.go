@@ -11,9 +11,6 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/platform/wire/textfile"
 	"keyferry.example/keyferry/kt/chain"
@@ -54,7 +51,7 @@ func scan(in io.Reader, visit func(record) error) error {
 
 // scanLines calls visit with each line and its number. It skips a byte order mark and blank lines.
 func scanLines(in io.Reader, visit func(line int, text []byte) error) error {
-	lines := bufio.NewReaderSize(asText(in), maxLine+1)
+	lines := bufio.NewReaderSize(textfile.Decode(in), maxLine+1)
 	for line := 1; ; line++ {
 		text, err := lines.ReadSlice('\n')
 		if errors.Is(err, bufio.ErrBufferFull) { // its start is enough for parseObject to refuse it
@@ -76,11 +73,6 @@ func scanLines(in io.Reader, visit func(line int, text []byte) error) error {
 			return nil
 		}
 	}
-}
-
-// asText skips a byte order mark, and decodes UTF-16 if the mark says so.
-func asText(in io.Reader) io.Reader {
-	return transform.NewReader(in, unicode.BOMOverride(transform.Nop))
 }
 
 // field is a string that must appear once, and decode without loss.
@@ -209,6 +201,8 @@ const recordForm = `{"label": "text", "value": "base64"}`
 func notARecord(text []byte, form string) error {
 	var advice string
 	switch {
+	case textfile.HasHalfAPair(text):
+		return errors.New("it holds half of a surrogate pair")
 	case !utf8.Valid(text):
 		return errors.New("it is not UTF-8; save the file as UTF-8")
 	case len(text) == 1 && text[0] == '{':
