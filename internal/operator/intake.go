@@ -95,7 +95,7 @@ func (in *Intake) admit(ctx context.Context, items []protocol.Item) (_ []*layout
 	return in.logs, n, versions, nil
 }
 
-// findLogs leaves out the logs that a recovery has left. It asks the later logs too, since the folder may be a colleague's
+// findLogs leaves out the logs that have ended, or that a recovery has left. It asks the later logs too, since the folder may be a colleague's
 // from before the recovery. If one is silent, it may have taken over, and findLogs returns that as an obstacle.
 func (in *Intake) findLogs(ctx context.Context) (silence string) {
 	in.logs = slices.DeleteFunc(in.Operator.standing(), func(log *layout.Log) bool {
@@ -106,7 +106,7 @@ func (in *Intake) findLogs(ctx context.Context) (silence string) {
 		if ending == Unended && err != nil {
 			silence = fmt.Sprintf("a later log may have taken over from %q, so start it or take it out of the cluster file: %v", log.Name, err)
 		}
-		return ending == Abandoned
+		return ending != Unended
 	})
 	return silence
 }

@@ -39,13 +39,16 @@ type source struct {
 
 // chooseHeads returns a source for each log that has cells. A move saves a label's copy before its tombstone, so the older
 // log's head is chosen first. A seal ends the older log before the next records it, so a seal meanwhile has all chosen again.
-func chooseHeads(ctx context.Context, donors store.Donors, cluster *layout.Cluster, wait time.Duration) (sources []*source, _ error) {
+// It passes over a silent log for which mayLack reports true.
+func chooseHeads(ctx context.Context, donors store.Donors, cluster *layout.Cluster, wait time.Duration, mayLack func(*layout.Log) bool) (sources []*source, _ error) {
 	for _, log := range cluster.Logs {
 		if len(log.Cells) == 0 {
 			continue
 		}
 		s, err := chooseHead(ctx, donors, log, wait)
-		if err != nil {
+		if err != nil && mayLack(log) {
+			continue
+		} else if err != nil {
 			return nil, err
 		}
 		sources = append(sources, s)
@@ -54,7 +57,7 @@ func chooseHeads(ctx context.Context, donors store.Donors, cluster *layout.Clust
 		if again, err := chooseHead(ctx, donors, s.log, wait); err != nil {
 			return nil, err
 		} else if again.head.Final && !s.head.Final {
-			return chooseHeads(ctx, donors, cluster, wait)
+			return chooseHeads(ctx, donors, cluster, wait, mayLack)
 		}
 	}
 	return sources, nil
