@@ -93,6 +93,8 @@ func describeShortage(s layout.Shortage) string {
 		return "service for good, since it has every cell. Add a cell in another region."
 	case layout.NeedLookups:
 		return "lookups, since it has every lookup server. Add some in another region."
+	case layout.NeedLookupCells:
+		return "lookups, since it has every lookup cell. Add one in another region."
 	case layout.NeedSequencers: // their number is fixed
 		if s.All == 1 {
 			return updates + " Only a new log can have more."

@@ -32,7 +32,7 @@ func (r *Report) RestartRisks(cluster *layout.Cluster) func(processes ...string)
 				return !slices.Contains(processes, other.Process()) && l.canRelyOn(nodes[other.Name])
 			}
 			for _, s := range shortages[n.Log](stays) {
-				if s.Of.Role() == n.Role {
+				if s.Of.IsMetBy(cluster.Log(n.Log), n.Name, n.Role) {
 					return describeRisk(n.Log, s)
 				}
 			}
@@ -53,6 +53,8 @@ func describeRisk(log string, s layout.Shortage) string {
 		return fmt.Sprintf("some labels of the %s log would have no ready replica", log)
 	case layout.NeedLookups:
 		return fmt.Sprintf("some labels of the %s log would have no ready lookup server", log)
+	case layout.NeedLookupCells:
+		return fmt.Sprintf("some labels of the %s log would have no ready replica in a lookup cell", log)
 	default:
 		return fmt.Sprintf("the %s log would have %d of its %d %s, and updates need %d", log, s.Left, s.All, s.Of, s.Least)
 	}

@@ -69,3 +69,29 @@ func TestARestartIsSafeOnlyIfTheOthersAreEnough(t *testing.T) {
 		}
 	}
 }
+
+func TestARestartIsUnsafeIfPhonesWouldHaveNoLookupCell(t *testing.T) {
+	for _, test := range []struct {
+		down, restart string
+		safe          bool
+	}{{restart: "d1 e2", safe: true}, {restart: "d1 e1"}, {down: "e1", restart: "d1"}, {down: "d1 e1", restart: "a1", safe: true}} {
+		cluster, r := soundLog()
+		log := cluster.Logs[0]
+		log.Lookups = nil
+		for _, cell := range []string{"d", "e"} {
+			log.Cells = append(log.Cells, &layout.Cell{Name: cell, Upstream: "a", Lookups: true})
+			for i, voter := range log.Cells[0].Replicas {
+				n := *voter
+				n.Name = fmt.Sprint(cell, i+1)
+				log.Cells[len(log.Cells)-1].Replicas = append(log.Cells[len(log.Cells)-1].Replicas, &n)
+				r.Nodes = append(r.Nodes, &Node{Name: n.Name, Role: n.Role, Log: n.Log, State: "ready"})
+			}
+		}
+		for name := range strings.FieldsSeq(test.down) {
+			r.byName()[name].State = "down"
+		}
+		if got := r.RestartRisks(cluster)(strings.Fields(test.restart)...); (got == "") != test.safe || !test.safe && !strings.Contains(got, "lookup cell") {
+			t.Errorf("restarting %q with %q down: got %q", test.restart, test.down, got)
+		}
+	}
+}
