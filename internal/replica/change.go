@@ -43,6 +43,8 @@ type change struct {
 	cleared  bool // the label is known to have left the previous log, or need not have
 	notMoved bool // it was stopped because the label has not
 	onlyBars bool // it is an erasure with no value to destroy
+	// afterMark says that the label's last version is a mark of erasure.
+	afterMark bool
 	// proposal is kept from round to round, so that its openings stay the same.
 	proposal *proposal
 	due      bool // proposal is to be submitted in this round
@@ -179,6 +181,7 @@ func (w *writer) decide(v *follow.View, c *change, s *labelAtHead, full error) e
 		return full
 	}
 	c.due = draft != nil
+	c.afterMark = c.due && s.Count() > 1 && s.endsErased()
 	switch {
 	case c.due && (c.proposal == nil || c.proposal.Kind != draft.Kind || c.proposal.First != draft.First || len(c.proposal.Values) != len(draft.Values) ||
 		c.proposal.Published != draft.Published):

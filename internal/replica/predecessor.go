@@ -29,10 +29,10 @@ const (
 )
 
 // needsMoveCheck reports whether the previous log must confirm that the label has left. A label with two versions has been
-// confirmed already, unless they are a recovery's copy and its erasure.
+// confirmed already, unless the last is a mark of erasure, which a recovery's copy can get while the label still lives in that log.
 func (c *change) needsMoveCheck() bool {
 	p := c.proposal
-	return c.due && !c.cleared && (p.First <= 1 || c.onlyBars) && (p.Kind == epoch.Value || p.Kind == epoch.Erase && len(p.Values) > 0)
+	return c.due && !c.cleared && (p.First <= 1 || c.onlyBars || c.afterMark) && (p.Kind == epoch.Value || p.Kind == epoch.Erase && len(p.Values) > 0)
 }
 
 // gate stops the changes to labels that still live in the previous log.
