@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/signer"
+	"keyferry.example/keyferry/internal/transport/peer/dial"
 )
 
 // Options say how to reach the engine.
@@ -41,7 +42,8 @@ type Transit struct {
 }
 
 const (
-	maxReply = 1 << 20
+	maxReply       = 1 << 20
+	handshakeLimit = 5 * time.Second
 	// firstVersion is the only version of a signing key that is used, so a rotation in Vault does not stop the log.
 	firstVersion = 1
 )
@@ -64,7 +66,7 @@ func New(o Options) (*Transit, error) {
 	}
 	return &Transit{o, address.JoinPath("v1", o.Mount), http.Client{
 		// With HTTP/1.1, a call that is given up takes its connection with it, so the next does not share a dead one.
-		Transport:     &http.Transport{TLSClientConfig: config, IdleConnTimeout: time.Minute},
+		Transport:     &http.Transport{DialContext: dial.Context, TLSClientConfig: config, TLSHandshakeTimeout: handshakeLimit, IdleConnTimeout: time.Minute},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }, // the token goes only to the address
 	}}, nil
 }
@@ -149,6 +151,8 @@ func (t *Transit) call(ctx context.Context, method, path string, q fields, data 
 		err = json.Unmarshal(body, &answer)
 	}
 	if response.StatusCode/100 != 2 {
+		// A server that is sealed or on standby closes nothing, and only a new connection can reach the one that took over.
+		t.http.CloseIdleConnections()
 		return fmt.Errorf("vault: %s gave %s: %.300s", path, response.Status, strings.Join(strings.Fields(strings.Join(answer.Errors, "; ")), " "))
 	}
 	if err != nil && data != nil {
