@@ -150,8 +150,8 @@ func (p *Place) put(ctx context.Context, name string, content []byte, request s3
 	switch out, err := p.client.PutObject(ctx, &request); {
 	case statusOf(err) == http.StatusPreconditionFailed, statusOf(err) == http.StatusConflict:
 		return backup.ErrBusy
-	case err == nil && cmp.Or(aws.ToString(out.VersionId), "null") != "null":
-		return ErrVersioned
+	case err == nil && cmp.Or(aws.ToString(out.VersionId), "null") != "null": // some stores number each upload, and keep only the last
+		return p.Remove(ctx, probeName)
 	default:
 		return err
 	}

@@ -203,3 +203,16 @@ func TestACancelledUploadEndsOnlyOnceTheStoreHasAnswered(t *testing.T) {
 		t.Errorf("an upload after the cancellation gave %v", err)
 	}
 }
+
+func TestAStoreThatNumbersUploadsIsRefusedOnlyIfItKeepsThem(t *testing.T) {
+	for _, want := range []error{nil, ErrVersioned} {
+		store := &flakyStore{lost: true, hides: want != nil}
+		place, _ := openTwice(t, http.HandlerFunc(func(w http.ResponseWriter, q *http.Request) {
+			w.Header().Set("X-Amz-Version-Id", "7")
+			store.ServeHTTP(w, q)
+		}))
+		if err := place.Put(t.Context(), "object", []byte("content")); !errors.Is(err, want) {
+			t.Errorf("got %v, want %v", err, want)
+		}
+	}
+}
