@@ -76,14 +76,15 @@ const stuck = "no label has moved for "
 // nextStep says what the operator does next about the move out of a log. It is empty if there is none.
 func (r *Report) nextStep(log string, p *operator.Progress) string {
 	logs := r.cluster.Logs
-	migrate := func(words string) string {
-		return "`keyferry migrate " + words + onlyIf(len(logs) > 2 && logs[len(logs)-2].Name != log, " --log "+log) + "`"
+	command := func(words string) string {
+		return "`keyferry " + words + onlyIf(len(logs) > 2 && logs[len(logs)-2].Name != log, " --log "+log) + "`"
 	}
+	migrate := func(words string) string { return command("migrate " + words) }
 	switch dead := r.deadLeaseholders(log); {
 	case p == nil:
 		return ""
 	case p.Sealed:
-		return "Run `keyferry cohort freeze`, and wait until the devices have closed the log. Then run `keyferry receipt record` and `keyferry retire`."
+		return fmt.Sprintf("Run %s, and wait until the devices have closed the log. Then run %s and %s.", command("cohort freeze"), command("receipt record"), command("retire"))
 	case !p.Declared:
 		return "See what the move would take with " + migrate("start --dry-run") + ". Then move a trial share with " + migrate("start --percent 1") + "."
 	case p.Obstacle != "":
