@@ -66,9 +66,10 @@ type Lookup struct {
 
 // Heard is what other nodes have said since a lookup arrived. It therefore depends on no clock.
 type Heard struct {
-	// Fence may come from most voting cells. They cannot say that the log has halted or been abandoned, so it counts only while a lease runs.
+	// Fence may come from most voting cells. They cannot say that the log has halted, or that they have been replaced,
+	// so it counts only while a lease runs by all three clocks.
 	Fence protocol.Fence
-	// Covered says that a lease was running when this server asked for the fence. It may have ended during the wait.
+	// Covered says that a lease was running by this server's clocks when it asked for the fence. It may have ended during the wait.
 	Covered bool
 	Index   Index
 }
@@ -112,13 +113,13 @@ func Decide(s Snapshot, l Lookup) Verdict {
 		return Verdict{Step: Answer}
 	case l.Size < due && l.Heard == Heard{}:
 		return Verdict{Step: Refuse}
-	case !l.Sent.IsZero() && s.covers(l.Rank, l.Sent.Add(time.Second)):
-	case l.Fence.Known && l.Rank >= max(l.Fence.Rank, s.fenced) && (l.Covered || s.leaseRuns()):
+	case !l.Sent.IsZero() && s.covers(l.Rank, l.Sent):
+	case l.Fence.Known && l.Rank >= max(l.Fence.Rank, s.fenced) && (l.Covered || s.leaseRuns()) && s.lease.runsAt(l.Sent):
 	case l.Index.Known:
 		if l.Rank < l.Index.Fenced {
 			least = l.Index.Size
 		}
-	case !l.Fence.Known && l.Rank >= s.fenced && s.leaseRuns():
+	case !l.Fence.Known && l.Rank >= s.fenced && s.leaseRuns() && s.lease.runsAt(l.Sent):
 		return Verdict{Step: AskFence}
 	default:
 		return Verdict{Step: AskLeader}
@@ -133,13 +134,25 @@ func Decide(s Snapshot, l Lookup) Verdict {
 }
 
 // covers reports whether the lease covers a rank by both of this machine's clocks, and by a phone's.
-func (s Snapshot) covers(rank epoch.Rank, phone time.Time) bool {
-	return rank >= s.lease.horizon && s.leaseRuns() && phone.Before(s.lease.expires.wall) && phone.Before(s.lease.ends)
+func (s Snapshot) covers(rank epoch.Rank, sent time.Time) bool {
+	return rank >= s.lease.horizon && s.leaseRuns() && s.lease.runsAt(sent)
 }
+
+// runsAt reports whether the lease runs by the clock of a phone, which gave its time in whole seconds. A phone that gave none has no say.
+func (l lease) runsAt(sent time.Time) bool {
+	latest := sent.Add(time.Second)
+	return sent.IsZero() || latest.Before(l.expires.wall) && latest.Before(l.ends)
+}
+
+// Disputed reports whether a phone's time ends a lease that still runs by this machine's clocks. The machine may have been
+// frozen together with most voters, and all of them replaced, so only the leader's word then counts.
+func (s Snapshot) Disputed(sent time.Time) bool { return s.leaseRuns() && !s.lease.runsAt(sent) }
 
 // leaseRuns goes by this machine's clocks alone, which may both have stood still.
 func (s Snapshot) leaseRuns() bool { return s.now.before(s.lease.expires) }
 
 // allowsStandIns reports whether other nodes may give an Index in the leader's place. They may not once the
 // log has halted, since it may have signed a head that no cell holds.
-func (s Snapshot) allowsStandIns() bool { return s.link != halted && s.leaseRuns() }
+func (s Snapshot) allowsStandIns(sent time.Time) bool {
+	return s.link != halted && s.leaseRuns() && s.lease.runsAt(sent)
+}

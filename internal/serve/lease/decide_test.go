@@ -52,7 +52,9 @@ func TestDecide(t *testing.T) {
 		"the last instant by all clocks":             {after(time.Minute-1, time.Minute-1), Lookup{Rank: 100, Sent: noon.Add(57 * s)}, Verdict{Step: Answer}},
 		"over by the uptime alone":                   {after(time.Minute, s), Lookup{Rank: 100, Sent: noon}, Verdict{Step: AskLeader}},
 		"over by the wall clock alone":               {after(s, time.Minute), Lookup{Rank: 100, Sent: noon}, Verdict{Step: AskLeader}},
-		"over by the phone's clock alone":            {running, Lookup{Rank: 100, Sent: noon.Add(58 * s)}, Verdict{Step: AskFence}},
+		"over by the phone's clock alone":            {running, Lookup{Rank: 100, Sent: noon.Add(58 * s)}, Verdict{Step: AskLeader}},
+		"a fence that the phone's clock disputes":    {running, Lookup{Rank: 100, Sent: noon.Add(58 * s), Heard: Heard{Fence: fence(80).Fence, Covered: true}}, Verdict{Step: AskLeader}},
+		"an index for a phone that disputes":         {running, Lookup{Rank: 100, Sent: noon.Add(time.Hour), Heard: index(50, 80)}, Verdict{Step: Answer}},
 		"a phone that sends no time":                 {running, Lookup{Rank: 100}, Verdict{Step: AskFence}},
 		"a fence at the rank":                        {running, Lookup{Rank: 100, Heard: fence(100)}, Verdict{Step: Answer}},
 		"a fence past the rank":                      {running, Lookup{Rank: 100, Heard: fence(101)}, Verdict{Step: AskLeader}},
@@ -91,13 +93,16 @@ func TestNoLeaseGoesBackOnWhatWasAcknowledged(t *testing.T) {
 func TestStandInsNeedARunningLeaseAndNoHalt(t *testing.T) {
 	s, silence := granted(), errors.New("no answer")
 	expect := func(when string, elapsed time.Duration, want bool) {
-		if got := (Snapshot{now: asked.add(elapsed), lease: s.lease, link: s.link}).allowsStandIns(); got != want {
+		if got := (Snapshot{now: asked.add(elapsed), lease: s.lease, link: s.link}).allowsStandIns(noon); got != want {
 			t.Errorf("%s: got %t", when, got)
 		}
 	}
 	s.fail(1, 2, silence)
 	expect("with no leader", time.Second, true)
 	expect("after the lease", time.Minute, false)
+	if (Snapshot{now: asked, lease: s.lease, link: s.link}).allowsStandIns(noon.Add(time.Minute)) {
+		t.Error("they stand in after the lease has ended by the phone's clock")
+	}
 	s.fail(3, 4, api.Errorf(api.Halted, "halted"))
 	s.fail(5, 6, silence)
 	expect("when silence follows a halt", time.Second, false)

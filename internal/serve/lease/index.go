@@ -17,6 +17,9 @@ const (
 	// batchStandIn is the least time that the stand-ins have for several labels. It leaves a holder that
 	// has waited for the leader time to answer its caller's first attempt.
 	batchStandIn = 250 * time.Millisecond
+	// disputesGap is the mean time between all servers' questions for phones whose clocks dispute a lease, until one
+	// server's are mostDisputesGap apart. That leaves such a lookup most of leastNotice for its answer.
+	disputesGap, mostDisputesGap = 200 * time.Microsecond, 100 * time.Millisecond
 )
 
 // Label is a label that the server is to answer for.
@@ -25,26 +28,30 @@ type Label struct {
 	Hash  epoch.LabelHash
 }
 
-// Indexes returns an Index for each label, from the leader or, if that is lost or slow, from its stand-ins.
+// Indexes returns an Index for each label of a request that a phone sent at some time. It comes from the leader or, if that is lost or slow, from its stand-ins.
 // The stand-ins are asked while the leader still has time. The error is the refusal for those whose Index is not known.
 //
 // An election often outlasts a phone's patience with a lookup. So a server that has just lost its leader
 // refuses with api.ErrLeaderless while the phone still listens, and the phone then keeps asking.
-func (k *Keeper) Indexes(ctx context.Context, labels []Label) ([]Index, error) {
+func (k *Keeper) Indexes(ctx context.Context, labels []Label, sent time.Time) ([]Index, error) {
 	indexes := make([]Index, len(labels))
 	limit := k.Notice()
 	headStart := limit * 2 / 3
 	if k.Leaderless() {
 		headStart = 0
 	}
-	renewal, deadline := k.renewals.next(), k.env.Host.Uptime()+limit
+	asking := k.renewals
+	if k.Snapshot().Disputed(sent) {
+		asking = k.disputes
+	}
+	renewal, deadline := asking.next(), k.env.Host.Uptime()+limit
 	promise, err := renewal.await(ctx, headStart)
 	if err != nil {
 		until := deadline
 		if len(labels) > 1 {
 			until = max(until, k.env.Host.Uptime()+batchStandIn)
 		}
-		if k.raceStandIns(ctx, renewal, labels, indexes, until); !slices.Contains(indexes, Index{}) {
+		if k.raceStandIns(ctx, renewal, labels, sent, indexes, until); !slices.Contains(indexes, Index{}) {
 			return indexes, nil
 		}
 		promise, err = renewal.await(ctx, k.timeUntil(deadline))
@@ -58,11 +65,17 @@ func (k *Keeper) Indexes(ctx context.Context, labels []Label) ([]Index, error) {
 	return indexes, errCannotTell(err)
 }
 
+// disputesRest returns the time between a server's questions for disputed leases. Some phones' clocks are always fast,
+// so the leader's load must follow the number of servers, and not the number of such phones.
+func (k *Keeper) disputesRest(time.Duration) time.Duration {
+	return min(max(disputesGap*time.Duration(k.quorum().servers), renewalGap), mostDisputesGap)
+}
+
 // raceStandIns is askStandIns, but gives up once the leader has answered. A distant leader
 // often answers just after its head start, and the stand-ins would then take a further round trip.
-func (k *Keeper) raceStandIns(ctx context.Context, renewal nextQuestion[protocol.Promise], labels []Label, indexes []Index, until time.Duration) {
+func (k *Keeper) raceStandIns(ctx context.Context, renewal nextQuestion[protocol.Promise], labels []Label, sent time.Time, indexes []Index, until time.Duration) {
 	_ = host.All(ctx, k.env.Host, func(ctx context.Context) error { // the error only ends the other task
-		k.askStandIns(ctx, labels, indexes, until)
+		k.askStandIns(ctx, labels, sent, indexes, until)
 		return errAnswered
 	}, func(ctx context.Context) error {
 		if _, err := renewal.await(ctx, host.Forever); err != nil {

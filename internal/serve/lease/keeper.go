@@ -62,6 +62,7 @@ type Keeper struct {
 	heardTokenKeys atomic.Bool
 
 	renewals   questions[protocol.Promise]
+	disputes   questions[protocol.Promise] // renewals at a slower pace: see Snapshot.Disputed
 	fences     questions[epoch.Rank]
 	polls      questions[[]*protocol.ReplicaState]
 	inquiries  *host.Rounds[inquiry, []bool]
@@ -105,6 +106,8 @@ func NewKeeper(env *role.Env, server Server) *Keeper {
 	k.renewals.rounds.Rest = func(time.Duration) time.Duration {
 		return k.state.Load().backOff(env.Host.Uptime(), k.quorum().servers)
 	}
+	k.disputes = newQuestions(env.Host, pacing{}, func() (protocol.Promise, error) { return k.renewals.ask(context.Background(), AskLimit) })
+	k.disputes.rounds.Rest = k.disputesRest
 	k.fences = newQuestions(env.Host, pacing{}, k.askFence)
 	k.fences.rounds.Rest = func(time.Duration) time.Duration { return k.quorum().gap }
 	k.polls = newQuestions(env.Host, pacing{rest: pollGap}, k.pollVoters)

@@ -63,7 +63,7 @@ func TestAThousandServersLeaveTheSequencersTimeToElectALeader(t *testing.T) {
 				_ = host.Each(host.OS{}, len(waits), len(waits), func(i int) error {
 					time.Sleep(time.Duration(i) * 10 * time.Millisecond)
 					began := time.Now()
-					_, err := k.Indexes(t.Context(), make([]Label, 1))
+					_, err := k.Indexes(t.Context(), make([]Label, 1), time.Time{})
 					waits[i] = time.Since(began)
 					return err
 				})

@@ -42,7 +42,13 @@ type Confirmation struct {
 	// OnlyVoter says that Size is the word of a log's only voter, whose machine may have been replaced unknown to it.
 	// A value may then be shown only if its label has moved, and Keeper.CopyIntact holds for that label.
 	OnlyVoter bool
+
+	// under is the lease that let the voters stand in for the leader, or nil if the round needed none.
+	under *lease
 }
+
+// CountsAt reports whether the round counts for a request that a phone sent at some time.
+func (c *Confirmation) CountsAt(sent time.Time) bool { return c.under == nil || c.under.runsAt(sent) }
 
 // pastRounds runs one round at a time, and only when a request needs one.
 type pastRounds struct {
@@ -105,20 +111,22 @@ func (k *Keeper) askAboutPast(ctx context.Context) Confirmation {
 			k.env.TokenKeys.Learn(*voter.TokenKeys)
 		}
 	}
-	if err == nil && (onlyVoter || !k.Snapshot().allowsStandIns()) {
-		outcome.Err = k.askSuccessorToVouch(ctx, onlyVoter)
+	if s := k.Snapshot(); !onlyVoter && s.allowsStandIns(time.Time{}) {
+		outcome.under = &s.lease
+	} else if err == nil {
+		outcome.Err = k.askSuccessorToVouch(ctx)
 	}
 	return outcome
 }
 
 // askSuccessorToVouch lets a moving log go on without a leader, since owners read it on their way to the next log.
 // Any other log that has had no leader for a lease may have been abandoned, and its voters would not know of later erasures.
-func (k *Keeper) askSuccessorToVouch(ctx context.Context, onlyVoter bool) error {
+func (k *Keeper) askSuccessorToVouch(ctx context.Context) error {
 	if k.successor() == nil {
 		return errNoLeader
 	}
 	err := k.askRunningLog(ctx)
-	if err == nil && onlyVoter && k.env.TokenKeys.HasHeardLater() { // that revision may have replaced the voter
+	if err == nil && k.env.TokenKeys.HasHeardLater() { // that revision may have replaced the voters
 		return errNoLeader
 	}
 	return err

@@ -29,8 +29,8 @@ type inquiry struct {
 }
 
 // askStandIns sets the Index of each label for which it gets both words by the deadline, which is an uptime.
-func (k *Keeper) askStandIns(ctx context.Context, labels []Label, indexes []Index, deadline time.Duration) {
-	if k.successor() == nil || !k.Snapshot().allowsStandIns() {
+func (k *Keeper) askStandIns(ctx context.Context, labels []Label, sent time.Time, indexes []Index, deadline time.Duration) {
+	if k.successor() == nil || !k.Snapshot().allowsStandIns(sent) {
 		return
 	}
 	tickets := make([]host.Ticket[inquiry, []bool], len(labels))

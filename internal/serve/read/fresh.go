@@ -37,7 +37,8 @@ func (r *Path) Pin(ctx context.Context, v *follow.View, question *protocol.Quest
 		unleased := func(q *query.Query) bool {
 			return next(q) == lease.AskLeader && (sync && q.Lane == cell.Bulk || r.bits.Rank(q.Hash) >= v.Head.Marks.Swept)
 		}
-		if question.Current = true; slices.ContainsFunc(queries, unleased) && !r.follower.Leases.Leaderless() {
+		leases := r.follower.Leases // whose Indexes paces the questions of phones that dispute the lease
+		if question.Current = true; slices.ContainsFunc(queries, unleased) && !leases.Leaderless() && !leases.Snapshot().Disputed(question.Request.SentAt()) {
 			if freshest, err := r.follower.Freshest(ctx); err == nil {
 				v, question.Current = freshest, false
 			}
@@ -162,7 +163,7 @@ func (r *Path) askLeader(ctx context.Context, queries []*query.Query) {
 	for i, q := range queries {
 		labels[i] = lease.Label{Bytes: q.Label, Hash: q.Hash}
 	}
-	indexes, err := r.follower.Leases.Indexes(ctx, labels)
+	indexes, err := r.follower.Leases.Indexes(ctx, labels, queries[0].SentAt()) // a batch has one time
 	for i, q := range queries {
 		if q.Heard.Index = indexes[i]; !indexes[i].Known {
 			q.Freshness.Refusal = err

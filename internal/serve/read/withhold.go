@@ -48,7 +48,7 @@ func (r *Path) withhold(q *query.Query, v *follow.View, p *proving, own bool) er
 	case p.past == ofAnyLabel, !beforeSeal && !showsValue(q, label, own):
 		return nil
 	// An owner's latest value is no past one, and needs only a lease. Every phone that follows a move reads its copy so.
-	case !v.Head.Final && q.Op != api.OpSearch && !q.ShowsEarlier(uint64(label.Count())) && r.follower.Leases.Current(p.source.Head.Size):
+	case !v.Head.Final && q.Op != api.OpSearch && !q.ShowsEarlier(uint64(label.Count())) && r.isLeased(q, p.source.Head.Size):
 		return nil
 	case p.past == ofNoLabel:
 		return errNeedsRound
@@ -58,10 +58,15 @@ func (r *Path) withhold(q *query.Query, v *follow.View, p *proving, own bool) er
 	return nil
 }
 
+// isLeased reports whether a lease lets a head of some size pass for current, by this server's clocks and by the phone's.
+func (r *Path) isLeased(q *query.Query, size kt.Size) bool {
+	return r.follower.Leases.Current(size) && !r.follower.Leases.Snapshot().Disputed(q.SentAt())
+}
+
 // confirmed returns what a query may show with no wait, because another request's round began after it had arrived.
 func (r *Path) confirmed(q *query.Query, v *follow.View) pastValues {
 	c := r.follower.Leases.LastConfirmation()
-	if q.Round == 0 || c.Round < q.Round || c.Err != nil || c.OnlyVoter || !hasErasures(v, c) || r.follower.Leases.Drops(q.TokenKey) {
+	if q.Round == 0 || c.Round < q.Round || c.Err != nil || c.OnlyVoter || !c.CountsAt(q.SentAt()) || !hasErasures(v, c) || r.follower.Leases.Drops(q.TokenKey) {
 		return ofNoLabel
 	}
 	return ofAnyLabel
@@ -86,6 +91,8 @@ func (r *Path) confirm(ctx context.Context, q *query.Query) (pastValues, error) 
 		switch err = cmp.Or(err, leases.CheckTokenKey(ctx, q.TokenKey)); {
 		case err != nil:
 			return ofNoLabel, err
+		case !c.CountsAt(q.SentAt()):
+			return ofNoLabel, api.ErrLeaderless
 		case !hasErasures(v, c):
 		case !c.OnlyVoter:
 			return ofAnyLabel, nil

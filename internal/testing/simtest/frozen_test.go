@@ -108,17 +108,27 @@ func TestAServerWhoseClocksStoodStillGivesAnOldClientNoMovedValue(t *testing.T) 
 	}
 }
 
-func TestAFastPhoneKeepsTheLeaseWhileTheLogHasNoLeader(t *testing.T) {
+// A server cannot tell a fast phone from its own clocks' having stood still, so such a phone needs the leader.
+func TestAFastPhoneWaitsOutAnElectionAndIsRefusedWithNoLeader(t *testing.T) {
 	c := start(t, 1, shape{logs: 1, sequencers: 3, lookups: 1, cells: []int{1, 1, 1}, bits: 2})
 	label := c.accounts(1)[0]
 	c.changeOld(func(l *layout.Log) { l.IdleLease = time.Minute })
 	c.Sleep(5 * time.Second)
+	servers := []string{"old-a-1", "old-lookup-1"}
+	for _, server := range servers {
+		leader := c.leader("old")
+		leader.PowerCut()
+		c.must(second(c.phoneWithClock(anHourFast, server).Lookup(ctx, []byte(label))))
+		leader.Restart()
+		c.Sleep(10 * time.Second)
+	}
 	for _, m := range c.machines(c.Layout.Log("old").Sequencers) {
 		m.Kill()
 	}
-	for _, server := range []string{"old-a-1", "old-lookup-1"} {
-		request := &api.Request{Op: api.OpSearch, Body: kt.SearchRequest{Label: []byte(label)}.Encode(), Nonce: api.TimeNonce(c.Now().Add(time.Hour))}
-		c.eventually(3*time.Second, server+" answers", func() bool { _, err := c.RoundTrip(ctx, server, request); return err == nil })
+	for _, server := range servers {
+		if fast, right := c.givesValue(server, label, c.Now().Add(time.Hour)), c.givesValue(server, label, c.Now()); fast || !right {
+			t.Errorf("%s answered a fast phone: %t, and one whose clock is right: %t", server, fast, right)
+		}
 	}
 }
 
