@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -64,7 +65,11 @@ func (a *app) reseed(ctx context.Context, f *deploy.Folder, log *layout.Log, cho
 	} else if err != nil {
 		return err
 	}
+	var awaited string
+	if len(log.FormerServers) > 0 {
+		awaited = fmt.Sprintf("\nA move will wait for these removed servers. Once their machines are off, run \"keyferry migrate resume --is-off %s\".", strings.Join(log.FormerServers, ","))
+	}
 	return a.print(map[string]any{"log": log.Name, "head": head},
-		"Log %s continues from head %d. Start its sequencers once all are reseeded.\nIf it was moving, the move is paused: give \"keyferry migrate start\" its pace again, and then resume it.",
-		log.Name, head.Size)
+		"Log %s continues from head %d. Start its sequencers once all are reseeded.\nIf it was moving, the move is paused: give \"keyferry migrate start\" its pace again, and then resume it.%s",
+		log.Name, head.Size, awaited)
 }

@@ -103,6 +103,9 @@ type Log struct {
 	// FormerWitnesses has each list of witnesses that the log had before a change.
 	// A sequencer that the change has not reached still signs with most of that list.
 	FormerWitnesses [][]string `json:"former_witnesses,omitempty"`
+	// FormerServers names the removed replicas and lookup servers that are not known to have resigned, or to have been declared off.
+	// They may still answer phones, and sequencers that are reseeded have no other record of them.
+	FormerServers []string `json:"former_servers,omitempty"`
 
 	// Retired says that the logs recorded this one's retirement before its cells went, so shared lookup servers may delete it.
 	Retired bool `json:"retired,omitempty"`

@@ -256,7 +256,7 @@ func (l *leader) release(ctx context.Context, command *state.Release) (*rpc.None
 
 // describe adds to a sequencer's status the nodes that a move waits for.
 func (c *clearing) describe(status *protocol.Clearing, now *view, log *layout.Log) {
-	status.Removed = now.Clearing.Unlisted(log)
+	status.Removed, status.Released = now.Clearing.Unlisted(log), now.Clearing.Released(log)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !now.Clearing.Started {

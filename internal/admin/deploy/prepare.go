@@ -78,6 +78,7 @@ func Prepare(dir string, spec *Spec, o Options) error {
 		}
 		d.carryRetirements(before)
 		carryFormerWitnesses(before, d.manifest.Layout)
+		d.carryFormerServers(before)
 		if err := d.refuseEarlyRelease(before); err != nil {
 			return err
 		}

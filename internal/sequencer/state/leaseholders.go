@@ -76,9 +76,11 @@ func (g *Clearing) Has(server Leaseholder) bool {
 func (g *Clearing) allows(rank epoch.Rank) bool { return !g.Started || rank < g.Cleared }
 
 // Listed returns every server that a log's layout lists.
-func Listed(log *layout.Log) (servers []Leaseholder) {
-	for _, n := range slices.Concat(log.Replicas(), log.Lookups) {
-		servers = append(servers, Leaseholder{Name: n.Name})
+func Listed(log *layout.Log) []Leaseholder { return named(log.Servers()) }
+
+func named(names []string) (servers []Leaseholder) {
+	for _, name := range names {
+		servers = append(servers, Leaseholder{Name: name})
 	}
 	return servers
 }
@@ -95,6 +97,11 @@ func (g *Clearing) Unlisted(log *layout.Log) (names []string) {
 		}
 	}
 	return names
+}
+
+// Released names the former servers in a log's layout that are known to hold no lease.
+func (g *Clearing) Released(log *layout.Log) []string {
+	return slices.DeleteFunc(slices.Clone(log.FormerServers), func(name string) bool { return !g.Started || g.Has(Leaseholder{Name: name}) })
 }
 
 func (s *Snapshot) enrol(servers []Leaseholder) {

@@ -91,7 +91,8 @@ func Genesis(log kt.Hash, bits epoch.Bits, head *epoch.Head, frontier kt.LogFron
 
 // Resume returns the state of a log that continues from where its replicas end. They do not know a move's
 // pace, or whether it was paused, so it is paused, and then goes only as far as was announced. Nor do they all
-// know its horizon, so that is the end, nor whether its frozen ranks were cleared.
+// know its horizon, so that is the end, nor whether its frozen ranks were cleared. Nor do they know its leaseholders,
+// so every server that the layout lists or remembers is one.
 // The layout's lease must be the longest that the log has granted.
 func Resume(log *layout.Log, tip *protocol.Tip) *Snapshot {
 	s := Genesis(log.ID(), log.PartitionBits, &tip.Head, tip.Frontier)
@@ -105,7 +106,7 @@ func Resume(log *layout.Log, tip *protocol.Tip) *Snapshot {
 	if s.Declared() {
 		horizon = epoch.EndRank
 	}
-	s.startClearing(&StartClearing{Servers: Listed(log), Voters: protocol.VotersDigest(log)}, horizon, marks.Swept)
+	s.startClearing(&StartClearing{Servers: append(Listed(log), named(log.FormerServers)...), Voters: protocol.VotersDigest(log)}, horizon, marks.Swept)
 	return s
 }
 

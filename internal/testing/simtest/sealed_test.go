@@ -18,7 +18,9 @@ import (
 func (c *cluster) changeOld(change func(*layout.Log)) {
 	log := *c.Layout.Log("old")
 	log.Cells = slices.Clone(log.Cells)
+	mayAnswer := slices.Concat(log.FormerServers, log.Servers())
 	change(&log)
+	log.Remember(mayAnswer)
 	c.Layout = &layout.Cluster{Logs: append([]*layout.Log{&log}, c.Layout.Logs[1:]...)}
 	for _, node := range log.Replicas() {
 		if c.Machine(node.Name) == nil {

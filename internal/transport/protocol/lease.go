@@ -114,6 +114,8 @@ type Clearing struct {
 	Silent []string `json:"silent,omitempty"`
 	// Removed names the leaseholders that the layout no longer lists. They will never acknowledge, though none may be overdue yet. Only a leader sets it.
 	Removed []string `json:"removed,omitempty"`
+	// Released names the layout's former servers that are no longer leaseholders. Only a leader sets it.
+	Released []string `json:"released,omitempty"`
 	// Unconfirmed names the sequencers that must say that they run this release before any rank is cleared. Only a leader sets it.
 	Unconfirmed []string `json:"unconfirmed,omitempty"`
 }
