@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/model/epoch"
@@ -12,6 +13,7 @@ import (
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/sequencer/consensus"
 	"keyferry.example/keyferry/internal/sequencer/state"
+	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -61,7 +63,7 @@ func (m *machine) view() *view { return m.latest.Load() }
 
 func (m *machine) noteLeaseTerms(committed *state.Clearing) {
 	m.horizons.note(committed.Horizon, m.env.Host.Uptime)
-	m.voters.note(committed.Voters.Serial, m.env.Host.Uptime)
+	m.voters.note(committed.Voters.Serial, func() time.Duration { return m.env.Host.Uptime() + protocol.LeaseGrace })
 }
 
 // noteMove shows the pacer the latest epoch.

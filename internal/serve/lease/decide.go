@@ -135,13 +135,14 @@ func Decide(s Snapshot, l Lookup) Verdict {
 
 // covers reports whether the lease covers a rank by both of this machine's clocks, and by a phone's.
 func (s Snapshot) covers(rank epoch.Rank, sent time.Time) bool {
-	return rank >= s.lease.horizon && s.leaseRuns() && s.lease.runsAt(sent)
+	latest := sent.Add(time.Second) // the phone gives whole seconds
+	return rank >= s.lease.horizon && s.leaseRuns() && latest.Before(s.lease.expires.wall) && latest.Before(s.lease.ends)
 }
 
-// runsAt reports whether the lease runs by the clock of a phone, which gave its time in whole seconds. A phone that gave none has no say.
+// runsAt is false if a phone's time says that the lease is over. A phone that gave none has no say. It allows a second for the
+// age of the server's head, and the phone's time is rounded down, so the lease may be over by up to protocol.LeaseGrace.
 func (l lease) runsAt(sent time.Time) bool {
-	latest := sent.Add(time.Second)
-	return sent.IsZero() || latest.Before(l.expires.wall) && latest.Before(l.ends)
+	return sent.IsZero() || sent.Before(l.expires.wall) && sent.Before(l.ends.Add(protocol.LeaseGrace-time.Second))
 }
 
 // Disputed reports whether a phone's time ends a lease that still runs by this machine's clocks. The machine may have been

@@ -145,11 +145,11 @@ func (k *Keeper) askFence() (epoch.Rank, error) {
 	return fence, nil
 }
 
-// askVoters returns the furthest fence of a majority. Once there is a horizon, it asks only the voters that the leader counts,
+// askVoters returns the furthest fence of a majority. It asks only the voters that the leader counts,
 // and takes only words that are given under the same serial number, which no process gets after it has been superseded.
 func (k *Keeper) askVoters() (furthest epoch.Rank, _ error) {
 	q, s := k.quorum(), k.state.Load()
-	if s.resigned || s.lease.horizon > 0 && s.voters.Digest != q.digest {
+	if s.resigned || s.voters.Serial > 0 && s.voters.Digest != q.digest {
 		return 0, errFewCells
 	}
 	words, err := askMost(k.env.Host, q.voters, func(voter string) (word *protocol.VotersFence) {
@@ -159,7 +159,7 @@ func (k *Keeper) askVoters() (furthest epoch.Rank, _ error) {
 		} else {
 			word, err = protocol.ReadFence.Call(context.Background(), k.env.Net, voter, &rpc.None{}, pollLimit)
 		}
-		if err != nil || s.lease.horizon > 0 && word.Voters != s.voters.Serial {
+		if err != nil || word.Voters != s.voters.Serial {
 			return nil
 		}
 		return word

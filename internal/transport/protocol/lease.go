@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
@@ -22,6 +23,9 @@ var (
 	// DeclareOff gives the leader the operator's word that some servers' machines are off, so that a move need not wait for them.
 	DeclareOff = rpc.Method[[]string, rpc.None]{Name: "declare-off"}
 )
+
+// LeaseGrace is how long after a lease's end a phone's clock, which is read coarsely, may still let a server take the voters' word.
+const LeaseGrace = 2 * time.Second
 
 // Renewal is a request for a lease, from one server and from those for which it relays.
 type Renewal struct{ Leaseholders []Leaseholder }
