@@ -129,6 +129,7 @@ func (f *Follower) Relay(mux *rpc.Mux) {
 		protocol.ShowAudit.Handle(mux, f.Audits.adopt)
 		protocol.AuditorHeads.Handle(mux, f.Audits.serve)
 	}
+	f.roster.ServeLookouts(mux)
 	store.ServeDonor(mux, unlessForked(f, &f.open), unlessForked(f, &f.salvage))
 	paged.ServeCopies(mux, f.env.Scheduler, f.open.Load)
 }
@@ -155,7 +156,7 @@ func (f *Follower) Run(ctx context.Context) (err error) {
 		if err := f.loadBorrowedVote(); err != nil {
 			return err
 		}
-		tasks = append(tasks, f.keepBorrowing)
+		tasks = append(tasks, f.keepBorrowing, f.keepLookout)
 	} else {
 		tasks = append(tasks, f.keepForwarding)
 	}

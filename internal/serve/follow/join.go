@@ -27,10 +27,9 @@ func (f *Follower) keepJoined(ctx context.Context) error {
 	if err := f.roster.Load(); err != nil {
 		return err
 	}
-	votes := func() bool { return f.Place().Votes() && !f.State().Sealed }
 	for attempt := 1; !f.roster.Stamp().Joined; attempt++ {
 		wait := time.Second // nothing signals a change of layout
-		if votes() {
+		if f.isVoter() {
 			if err := f.tryJoin(ctx); err == nil {
 				f.changed.Fire()
 			} else if wait = pause; attempt%attemptsPerWarning == 0 { // it goes on, since a full disk may be freed by a re-cut
@@ -41,10 +40,27 @@ func (f *Follower) keepJoined(ctx context.Context) error {
 			return err
 		}
 	}
-	return f.roster.Watch(ctx, votes)
+	return f.roster.Watch(ctx, f.isVoter)
 }
 
 const attemptsPerWarning = 50
+
+func (f *Follower) isVoter() bool { return f.Place().Votes() && !f.State().Sealed }
+
+// keepLookout returns when a replica that has no vote finds that it has been replaced.
+func (f *Follower) keepLookout(ctx context.Context) error {
+	return f.roster.Lookout(ctx, f.lookouts, f.isVoter)
+}
+
+// lookouts names a few replicas of this log, and of the last one, since a sealed log may have no other.
+func (f *Follower) lookouts() []string {
+	place := f.Place()
+	names := place.Counterparts(place.Log)
+	if later := place.Cluster.After(place.Log.Name); len(later) > 0 && f.State().Sealed {
+		names = append(names, place.Counterparts(later[len(later)-1])...)
+	}
+	return slices.DeleteFunc(names, func(name string) bool { return name == f.env.Self.Name })
+}
 
 // tryJoin makes one attempt to join.
 //

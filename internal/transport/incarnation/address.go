@@ -30,7 +30,7 @@ var (
 	// askAddress returns the caller's address in a sequencer's layout. It fails unless the given process answers there.
 	askAddress = rpc.Method[process, string]{Name: "listed-address", Callers: announce.Callers}
 	// identify returns the process that answers it.
-	identify = rpc.Method[rpc.None, process]{Name: "identify-process", Callers: []layout.Role{layout.Sequencer}}
+	identify = rpc.Method[rpc.None, process]{Name: "identify-process", Callers: announce.Callers, Foreign: true}
 )
 
 // RefuseWhileStarting answers those calls until a Roster does. "Unknown call" would pass for an earlier release, and so for consent.
@@ -50,7 +50,7 @@ func (p *process) Code(c *wire.Codec) {
 	}
 }
 
-// sighting is the process that a sequencer last found at a node's address.
+// sighting is the process that was last found at a node's address.
 type sighting struct {
 	address string
 	process process
@@ -65,27 +65,35 @@ func (r *Roster) answerAddress(ctx context.Context, caller layout.Identity, aski
 	if caller.Role != layout.Sequencer && r.Stamp().ID == (ID{}) { // the two may have been replaced together
 		return nil, api.Errorf(api.Unavailable, "%s has yet to be found at its own address", r.env.Self.Name)
 	}
+	found, err := r.processAt(ctx, caller.Name, address, *asking, sightingMemory)
+	if err == nil && found != *asking {
+		err = api.Errorf(api.Unavailable, "%s reaches another process at %s, so this machine seems to have been replaced", r.env.Self.Name, address)
+	}
+	return &address, err
+}
+
+// processAt returns the process that answers at a node's address. It does not dial if the expected one was the last to be found there, within some time.
+func (r *Roster) processAt(ctx context.Context, name, address string, expected process, memory time.Duration) (process, error) {
 	r.mu.Lock()
-	last := r.sightings[caller.Name]
+	last := r.sightings[name]
 	r.mu.Unlock()
-	if last.address == address && last.process == *asking && r.env.Host.Uptime()-last.uptime < sightingMemory {
-		return &address, nil
+	if last.address == address && last.process == expected && (memory == host.Forever || r.env.Host.Uptime()-last.uptime < memory) {
+		return expected, nil
 	}
 	// An earlier connection may still lead to the machine that the address used to name.
-	found, err := identify.Call(rpc.Afresh(context.WithoutCancel(ctx)), r.env.Net, caller.Name, &rpc.None{}, callLimit)
+	found, err := identify.Call(rpc.Afresh(context.WithoutCancel(ctx)), r.env.Net, name, &rpc.None{}, callLimit)
 	if identify.Unknown(err) {
 		found, err = new(process), nil
 	}
-	switch {
-	case err != nil:
-		return nil, api.Errorf(api.Unavailable, "%s cannot reach this node at %s: %v", r.env.Self.Name, address, err)
-	case *found != *asking:
-		return nil, api.Errorf(api.Unavailable, "%s reaches another process at %s, so this machine seems to have been replaced", r.env.Self.Name, address)
+	if err != nil {
+		return 0, api.Errorf(api.Unavailable, "%s cannot reach this node at %s: %v", r.env.Self.Name, address, err)
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.sightings[caller.Name] = sighting{address, *found, r.env.Host.Uptime()}
-	return &address, nil
+	if *found == expected {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.sightings[name] = sighting{address, *found, r.env.Host.Uptime()}
+	}
+	return *found, nil
 }
 
 func (r *Roster) addressOf(name string) (string, error) {

@@ -1,0 +1,65 @@
+package simtest
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/operator"
+	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/transport/incarnation"
+)
+
+func TestAReplicaWithNoVoteStopsOnceItIsReplacedElsewhere(t *testing.T) {
+	for name, test := range map[string]struct {
+		shape
+		replica string
+		sealed  bool
+	}{
+		"a sealed log's":              {shape{cells: []int{1, 1, 1}}, "old-c-1", true},
+		"a sealed log's only replica": {shape{cells: []int{1}}, "old-a-1", true},
+		"a follower":                  {shape{cells: []int{1, 1, 1}, followers: 1}, "old-d-1", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			test.logs, test.sequencers, test.movers, test.bits = 2, 3, 1, 1
+			c := start(t, 1, test.shape)
+			if c.accounts(3); test.sealed {
+				c.migrate("old", operator.Pace{})
+				c.dismissSequencers()
+			}
+			original := c.Machine(test.replica)
+			replacement := c.replaceElsewhere(original)
+			var ended error
+			original.OnExit = func(err error) { ended = err }
+			replacement.OnExit = func(err error) { c.fail("the replacement has stopped: %v", err) }
+			if c.Sleep(30 * time.Second); !original.Up() {
+				t.Fatalf("it stopped before its replacement had started: %v", ended)
+			}
+			replacement.Restart()
+			if c.Sleep(15 * time.Second); !errors.Is(ended, incarnation.ErrSuperseded) {
+				t.Errorf("the earlier process ended with %v", ended)
+			}
+		})
+	}
+}
+
+// The peers still find the earlier process, as they do until their files or their name servers catch up.
+func TestPeersWithOldFilesStopNoReplacement(t *testing.T) {
+	c := start(t, 1, shape{logs: 1, sequencers: 3, followers: 1, cells: []int{1, 1, 1}, bits: 1})
+	original := c.Machine("old-d-1")
+	replacement := c.replaceElsewhere(original)
+	peers := c.machinesCalled(layout.Names(layout.ReplicasOf(c.Layout.Log("old").VotingCells())))
+	for _, m := range peers {
+		m.Layout = original.Layout
+	}
+	restartAll([]*sim.Machine{replacement})
+	replacement.OnExit = func(err error) { c.fail("the replacement has stopped: %v", err) }
+	c.Sleep(30 * time.Second)
+	for _, m := range peers {
+		m.Layout = nil
+	}
+	if c.Sleep(15 * time.Second); original.Up() {
+		t.Error("the earlier process still runs")
+	}
+}
