@@ -4,10 +4,22 @@ import (
 	"testing"
 	"time"
 
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
 )
 
-// A sealed log has no sequencer that could tell the original that it has been replaced, so it runs on and confirms no erasure.
+func TestASealedLogsReplicaStopsOnceItsCloneHasItsAddress(t *testing.T) {
+	c := start(t, 1, shape{logs: 2, sequencers: 3, movers: 1, cells: []int{1, 1, 1}, bits: 1})
+	c.accounts(3)
+	c.migrate("old", operator.Pace{})
+	original := c.Machine("old-c-1")
+	restartAll(c.clone([]*sim.Machine{original}))
+	if c.Sleep(time.Minute); original.Up() {
+		t.Error("the original still runs")
+	}
+}
+
+// The original is frozen and cut off while it is replaced, so it confirms no erasure.
 func TestASealedLogsReplacedReplicaShowsNoErasedValue(t *testing.T) {
 	for _, reachesRunningLog := range []bool{true, false} {
 		c, labels := sealedWithSecrets(t, 1, usual, 2)
