@@ -151,7 +151,7 @@ func (f *Follower) Run(ctx context.Context) (err error) {
 		return err
 	}
 	// A move waits for every server's acknowledgement, so renewals go on while the store is opened or rebuilt.
-	tasks := []func(context.Context) error{f.keepLiving, f.report, f.keepJoined, f.Leases.KeepRenewing}
+	tasks := []func(context.Context) error{f.keepLiving, f.report, f.keepJoined, f.Leases.KeepRenewing, f.resignAtEnd}
 	if _, isReplica := f.options.Storage.(Files); isReplica {
 		if err := f.loadBorrowedVote(); err != nil {
 			return err

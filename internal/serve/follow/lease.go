@@ -2,6 +2,7 @@ package follow
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -69,6 +70,19 @@ func (f *Follower) Resign(ctx context.Context) error {
 	}
 	_, err := ToLeader(ctx, f, protocol.Resign, f.Leases.Resign(), callLimit)
 	return err
+}
+
+// resignAtEnd resigns once ctx ends, whatever has stopped the server, and even if its disk hangs.
+// A superseded process does not, since the name is now its successor's.
+func (f *Follower) resignAtEnd(ctx context.Context) error {
+	_ = f.env.Host.Wait(ctx, nil, host.Forever) // only ctx ends this
+	if f.Leases.Leaseholder().Resigned || errors.Is(context.Cause(ctx), incarnation.ErrSuperseded) {
+		return nil
+	}
+	if err := f.Resign(context.WithoutCancel(ctx)); err != nil {
+		f.env.Logger.Warn("a move will wait for this server until it returns or is declared off, since no leader took its resignation", "error", err)
+	}
+	return nil
 }
 
 // Incarnation implements lease.Server.

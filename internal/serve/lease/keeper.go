@@ -203,7 +203,7 @@ func (k *Keeper) renew() (protocol.Promise, error) {
 		}
 		k.update(func(s *state) {
 			s.adopt(promise)
-			s.askedAt = 0
+			s.askedAt, s.size = 0, promise.Size
 		})
 		return *promise, nil
 	}

@@ -1,0 +1,103 @@
+package simtest
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/operator"
+	"keyferry.example/keyferry/internal/role"
+	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/transport/protocol"
+)
+
+// startStoppable starts a machine's program again. Its result ends that program's context, as a signal or `lookup-servers stop` does.
+func (c *cluster) startStoppable(m *sim.Machine) (stop func()) {
+	var cancel context.CancelFunc
+	m.OnExit = nil
+	m.Start(func(ctx context.Context, env *role.Env) error {
+		ctx, cancel = context.WithCancel(ctx)
+		defer cancel()
+		return c.program(ctx, env)
+	})
+	return func() {
+		cancel()
+		c.eventually(10*time.Second, "it has stopped", func() bool { return !m.Up() })
+	}
+}
+
+func (c *cluster) expectAnUnhinderedMove() {
+	c.t.Helper()
+	c.must(c.operator.Start(ctx, "old", operator.Pace{}))
+	if c.awaitStandstill(); !c.progress().Done {
+		c.t.Errorf("the move waits for %v", c.heldUpBy())
+	}
+}
+
+func TestAServerResignsHoweverItIsStopped(t *testing.T) {
+	for _, server := range []string{"old-lookup-1", "old-d-1"} {
+		for stage, loads := range map[string]bool{"while it loads": false, "once it serves": true} {
+			t.Run(server+" "+stage, func(t *testing.T) {
+				c := start(t, 1, shape{logs: 2, sequencers: 3, movers: 1, lookups: 1, followers: 1, cells: []int{1, 1, 1}, bits: 2})
+				c.accounts(4)
+				m := c.Machine(server)
+				c.Net.Intercept = func(sent sim.Message) bool {
+					return loads || sent.From != m || sent.To.Role == layout.Sequencer || sent.Method == protocol.Lease.Name
+				}
+				m.Kill()
+				m.Disk.Wipe()
+				stop := c.startStoppable(m)
+				if loads {
+					c.awaitServing()
+				}
+				c.Sleep(300 * time.Millisecond)
+				stop()
+				c.expectAnUnhinderedMove()
+			})
+		}
+	}
+}
+
+func TestARenewalThatWaitedInAPausedUpstreamEnrolsNoServerThatHasResigned(t *testing.T) {
+	for stage, served := range map[string]bool{"its first": false, "a later one": true} {
+		t.Run(stage, func(t *testing.T) {
+			c := start(t, 1, shape{logs: 2, sequencers: 3, movers: 1, cells: []int{1, 1, 1}, bits: 2})
+			c.accounts(4)
+			c.changeOld(func(l *layout.Log) { l.Cells = append(l.Cells, cutCell(l, "d", "a", 1)) })
+			c.awaitServing()
+			upstream, waiting := c.Machine("old-a-1"), 0
+			stop := c.startStoppable(c.Machine("old-d-1"))
+			if served {
+				c.awaitServing()
+			}
+			upstream.Pause()
+			c.Net.Intercept = func(m sim.Message) bool {
+				if m.To == upstream && m.Method == protocol.Lease.Name && !m.Answer {
+					waiting++
+				}
+				return true
+			}
+			c.Sleep(3 * time.Second)
+			if stop(); waiting == 0 {
+				t.Fatal("no renewal waits")
+			}
+			upstream.Resume()
+			c.Sleep(3 * time.Second)
+			c.expectAnUnhinderedMove()
+		})
+	}
+}
+
+func TestAServerThatIsDeclaredOffAndKeepsAskingIsEnrolledAgain(t *testing.T) {
+	c := start(t, 1, shape{logs: 2, sequencers: 3, movers: 1, lookups: 1, cells: []int{1, 1, 1}, bits: 2})
+	c.accounts(4)
+	c.declareOff("old-lookup-1")
+	c.Sleep(3 * time.Second)
+	c.Machine("old-lookup-1").PowerCut()
+	c.must(c.operator.Start(ctx, "old", operator.Pace{}))
+	if c.awaitStandstill(); !slices.Equal(c.heldUpBy(), []string{"old-lookup-1"}) {
+		t.Errorf("the move waits for %v", c.heldUpBy())
+	}
+}
