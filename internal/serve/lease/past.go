@@ -39,9 +39,9 @@ type Confirmation struct {
 	Size kt.Size
 	// Sealed says that the server also withholds every value whose erasure a later log had recorded by then.
 	Sealed bool
-	// OnlyVoter says that Size is the word of a log's only voter, whose machine may have been replaced unknown to it.
+	// Unvouched says that Size is the word of voters whose machines may have been replaced unknown to them: the lease has ended, or the log has one voter.
 	// A value may then be shown only if its label has moved, and Keeper.CopyIntact holds for that label.
-	OnlyVoter bool
+	Unvouched bool
 
 	// under is the lease that let the voters stand in for the leader, or nil if the round needed none.
 	under *lease
@@ -104,7 +104,7 @@ func (k *Keeper) askAboutPast(ctx context.Context) Confirmation {
 		}
 	}
 	voters, err := k.polls.ask(ctx, pollLimit)
-	outcome := Confirmation{OnlyVoter: onlyVoter, Err: err}
+	outcome := Confirmation{Err: err}
 	for _, voter := range voters {
 		outcome.Size = max(outcome.Size, voter.Cursor.Heads)
 		if voter.TokenKeys != nil {
@@ -114,19 +114,19 @@ func (k *Keeper) askAboutPast(ctx context.Context) Confirmation {
 	if s := k.Snapshot(); !onlyVoter && s.allowsStandIns(time.Time{}) {
 		outcome.under = &s.lease
 	} else if err == nil {
-		outcome.Err = k.askSuccessorToVouch(ctx)
+		outcome.Unvouched, outcome.Err = true, k.askSuccessorToVouch(ctx, onlyVoter)
 	}
 	return outcome
 }
 
 // askSuccessorToVouch lets a moving log go on without a leader, since owners read it on their way to the next log.
 // Any other log that has had no leader for a lease may have been abandoned, and its voters would not know of later erasures.
-func (k *Keeper) askSuccessorToVouch(ctx context.Context) error {
+func (k *Keeper) askSuccessorToVouch(ctx context.Context, onlyVoter bool) error {
 	if k.successor() == nil {
 		return errNoLeader
 	}
 	err := k.askRunningLog(ctx)
-	if err == nil && k.env.TokenKeys.HasHeardLater() { // that revision may have replaced the voters
+	if err == nil && onlyVoter && k.env.TokenKeys.HasHeardLater() { // that revision may have replaced the voter
 		return errNoLeader
 	}
 	return err

@@ -20,7 +20,7 @@ const catchUpLimit = time.Second
 var (
 	// errNeedsRound never leaves the package: the proof is made again after Path.confirm.
 	errNeedsRound = errors.New("the answer shows a past value")
-	errOnlyVoter  = api.Errorf(api.Unavailable, "this log has one voting cell and no leader, so it shows a past value only if the next log has that label intact")
+	errUnvouched  = api.Errorf(api.Unavailable, "this log has no leader, so it shows a past value only if the next log has that label intact")
 )
 
 // pastValues says whose past values a proof may show. It must be decided before the label's record is read,
@@ -53,7 +53,7 @@ func (r *Path) withhold(q *query.Query, v *follow.View, p *proving, own bool) er
 	case p.past == ofNoLabel:
 		return errNeedsRound
 	case label.Count() == 0 || !isTombstoned(label):
-		return errOnlyVoter
+		return errUnvouched
 	}
 	return nil
 }
@@ -66,7 +66,7 @@ func (r *Path) isLeased(q *query.Query, size kt.Size) bool {
 // confirmed returns what a query may show with no wait, because another request's round began after it had arrived.
 func (r *Path) confirmed(q *query.Query, v *follow.View) pastValues {
 	c := r.follower.Leases.LastConfirmation()
-	if q.Round == 0 || c.Round < q.Round || c.Err != nil || c.OnlyVoter || !c.CountsAt(q.SentAt()) || !hasErasures(v, c) || r.follower.Leases.Drops(q.TokenKey) {
+	if q.Round == 0 || c.Round < q.Round || c.Err != nil || c.Unvouched || !c.CountsAt(q.SentAt()) || !hasErasures(v, c) || r.follower.Leases.Drops(q.TokenKey) {
 		return ofNoLabel
 	}
 	return ofAnyLabel
@@ -94,12 +94,12 @@ func (r *Path) confirm(ctx context.Context, q *query.Query) (pastValues, error) 
 		case !c.CountsAt(q.SentAt()):
 			return ofNoLabel, api.ErrLeaderless
 		case !hasErasures(v, c):
-		case !c.OnlyVoter:
+		case !c.Unvouched:
 			return ofAnyLabel, nil
 		case leases.CopyIntact(ctx, q.Label):
 			return ofMovedLabel, nil
 		default:
-			return ofNoLabel, errOnlyVoter
+			return ofNoLabel, errUnvouched
 		}
 	}
 }

@@ -65,22 +65,31 @@ func TestReplacedVotersThatThawGiveNoMovedValueToATrueClock(t *testing.T) {
 }
 
 func TestReplacedVotersThatThawShowNoErasedValueToATrueClock(t *testing.T) {
-	c := start(t, 1, shape{logs: 1, sequencers: 3, cells: []int{1, 1, 1}, bits: 2})
-	label := c.confide(1)[0]
-	c.changeOld(func(l *layout.Log) { l.IdleLease = 30 * time.Second })
-	c.Sleep(6 * time.Second)
-	thaw := c.replaceFrozen("old-a-1", "old-b-1")
-	c.awaitServing()
-	c.mustErase(label)
-	c.Sleep(30 * time.Second)
-	for _, m := range thaw() {
-		for range 3 { // until it has found that the leader is out of reach
-			search := kt.SearchRequest{Label: []byte(label), Version: kt.Some[kt.Version](0)}.Encode()
-			reply, err := c.RoundTrip(ctx, m.Name, &api.Request{Op: api.OpSearch, Body: search, Nonce: api.TimeNonce(c.Now())})
-			if err == nil && bytes.Contains(reply.Body, []byte(secretOf(label))) {
-				t.Fatalf("%s showed the erased value", m.Name)
+	for name, wait := range map[string]time.Duration{"at once": 0, "after their leases, in reach of the next log": time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			c := start(t, 1, shape{logs: 2, sequencers: 3, movers: 1, cells: []int{1, 1, 1}, bits: 2})
+			label := c.confide(1)[0]
+			c.changeOld(func(l *layout.Log) { l.IdleLease = 30 * time.Second })
+			c.must(c.operator.Start(ctx, "old", operator.Pace{Percent: 0.001}))
+			c.Sleep(6 * time.Second)
+			thaw := c.replaceFrozen("old-a-1", "old-b-1")
+			c.awaitServing()
+			c.mustErase(label)
+			c.Sleep(30 * time.Second)
+			thawed := thaw()
+			for _, next := range c.machines(c.Layout.Log("new").Replicas()) {
+				c.Net.Mend(thawed[0], next)
+				c.Net.Mend(next, thawed[0])
 			}
-		}
+			c.Sleep(wait)
+			for range 3 { // until it has found that the leader is out of reach
+				search := kt.SearchRequest{Label: []byte(label), Version: kt.Some[kt.Version](0)}.Encode()
+				reply, err := c.RoundTrip(ctx, thawed[0].Name, &api.Request{Op: api.OpSearch, Body: search, Nonce: api.TimeNonce(c.Now())})
+				if err == nil && bytes.Contains(reply.Body, []byte(secretOf(label))) {
+					t.Fatal("it showed the erased value")
+				}
+			}
+		})
 	}
 }
 
