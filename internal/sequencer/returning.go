@@ -12,8 +12,8 @@ import (
 // be enrolled. Late renewals come in one burst, and a running server keeps asking, so the leader refuses it for a moment.
 
 const (
-	// returnTime is how long a released server must go on asking.
-	returnTime = time.Second
+	// returnTime is how long a released server must go on asking. If it has resigned, only a second process under its name can be asking.
+	returnTime, resignedReturnTime = time.Second, 5 * time.Second
 	// returnGap is a silence after which it starts again. A server that is refused asks more often than that.
 	returnGap = 3 * time.Second
 )
@@ -57,5 +57,8 @@ func (r *returns) admits(server state.Leaseholder, now time.Duration) bool {
 	}
 	heard.last = now
 	r.set(server.Name, heard)
+	if heard.resigned != 0 {
+		return now-heard.first >= resignedReturnTime
+	}
 	return now-heard.first >= returnTime
 }
