@@ -1,6 +1,7 @@
 package simtest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,7 +20,7 @@ import (
 
 // RoundTrip implements api.Transport. Phones share the operator's machine, which is never cut off.
 func (c *cluster) RoundTrip(ctx context.Context, url string, request *api.Request) (*api.Reply, error) {
-	limit := 2 * time.Second
+	limit := cmp.Or(c.readLimit, 2*time.Second)
 	if request.Op == api.OpUpdate {
 		limit = 10 * time.Second
 	}
