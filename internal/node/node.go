@@ -20,6 +20,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/role"
+	"keyferry.example/keyferry/internal/serve/follow"
 	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/internal/transport/gateway"
 	"keyferry.example/keyferry/internal/transport/incarnation"
@@ -261,20 +262,21 @@ func (n *node) drain(ctx context.Context) {
 	n.peers.Drain(limited)
 }
 
-// resign tells each log's leader that this server answers no more lookups, so that no move waits for it.
-func (n *node) resign(ctx context.Context) {
-	services := []*service{n.service}
-	for i := range n.shared.instances {
-		services = append(services, i.service)
+// followers returns the follower of each log that the process serves.
+func (n *node) followers() (all []*follow.Follower) {
+	if n.service.follower != nil {
+		all = append(all, n.service.follower)
 	}
-	_ = host.Each(host.OS{}, len(services), len(services), func(i int) error { // each failure is logged
-		if f := services[i].follower; f != nil {
-			if err := f.Resign(ctx); err != nil {
-				n.Logger.Warn("a move will wait for this server until it returns or is declared off, since no leader heard that it stops", "error", err)
-			}
-		}
-		return nil
-	})
+	for i := range n.shared.instances {
+		all = append(all, i.follower)
+	}
+	return all
+}
+
+// resign does not wait for the role's end, since a supervisor may kill a process that is slow to drain.
+func (n *node) resign(ctx context.Context) {
+	all := n.followers()
+	_ = host.Each(host.OS{}, len(all), len(all), func(i int) error { all[i].Leave(ctx); return nil }) // each failure is logged
 }
 
 func (n *node) reload(ctx context.Context) {

@@ -76,13 +76,20 @@ func (f *Follower) Resign(ctx context.Context) error {
 // A superseded process does not, since the name is now its successor's.
 func (f *Follower) resignAtEnd(ctx context.Context) error {
 	_ = f.env.Host.Wait(ctx, nil, host.Forever) // only ctx ends this
-	if f.Leases.Leaseholder().Resigned || errors.Is(context.Cause(ctx), incarnation.ErrSuperseded) {
-		return nil
-	}
-	if err := f.Resign(context.WithoutCancel(ctx)); err != nil {
-		f.env.Logger.Warn("a move will wait for this server until it returns or is declared off, since no leader took its resignation", "error", err)
+	if !errors.Is(context.Cause(ctx), incarnation.ErrSuperseded) {
+		f.Leave(context.WithoutCancel(ctx))
 	}
 	return nil
+}
+
+// Leave resigns unless the process has already tried to, and logs a failure.
+func (f *Follower) Leave(ctx context.Context) {
+	if f.Leases.Leaseholder().Resigned {
+		return
+	}
+	if err := f.Resign(ctx); err != nil {
+		f.env.Logger.Warn("a move will wait for this server until it returns or is declared off, since no leader heard that it stops", "error", err)
+	}
 }
 
 // Incarnation implements lease.Server.
