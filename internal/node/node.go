@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -182,6 +183,7 @@ func (n *node) assemble() (err error) {
 		n.tokens = n.newTokenSource()
 		n.gateway = gateway.New(gateway.Config{
 			Ops: n.service.ops, Mount: mount, Ready: func() bool { return n.open() && useful() }, Loading: n.service.loading,
+			Leased:   func() bool { return n.open() && slices.ContainsFunc(n.followers(), (*follow.Follower).Unconfirmed) },
 			Verifier: n.tokens.Verifier, Certificate: n.folder.WebCertificate, Origins: n.folder.Origins,
 			TicketSecret: n.folder.TicketSecret, Scheduler: n.scheduler, Memory: n.gatewayMemory() / 2, Metrics: n.traffic, Logger: n.Logger,
 		})

@@ -21,6 +21,12 @@ func (f *Follower) Ready() bool {
 	return state.Phase == protocol.Serving && f.Audits.Current() && (current || f.outage.Load())
 }
 
+// Unconfirmed reports whether this server answers what its lease covers, and is unready only for want of a word on the fence.
+func (f *Follower) Unconfirmed() bool {
+	state := f.State()
+	return state.Phase == protocol.Serving && !state.Sealed && f.Audits.Current() && f.Leases.Unconfirmed(state.Cursor.Heads)
+}
+
 // Uncounted says why a voter's log has a leader that gets no vote from it, or is empty. It reads on from "it is".
 func (f *Follower) Uncounted() string {
 	switch state := f.State(); {

@@ -140,9 +140,14 @@ func (k *Keeper) Snapshot() Snapshot {
 }
 
 // Current reports whether a server whose head has the given size can answer most lookups by itself.
-func (k *Keeper) Current(size kt.Size) bool {
+func (k *Keeper) Current(size kt.Size) bool { return k.leased(size) && !k.state.Load().unconfirmed }
+
+// Unconfirmed reports whether such a server is not current only because its last question about the fence went unanswered.
+func (k *Keeper) Unconfirmed(size kt.Size) bool { return k.leased(size) && k.state.Load().unconfirmed }
+
+func (k *Keeper) leased(size kt.Size) bool {
 	s := k.Snapshot()
-	return s.leaseRuns() && size >= s.due && !k.state.Load().unconfirmed
+	return s.leaseRuns() && size >= s.due
 }
 
 // Leaderless reports whether the last request for a lease failed.

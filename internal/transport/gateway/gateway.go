@@ -61,6 +61,8 @@ type Config struct {
 	HTTP2 bool
 	// Ready, if set, reports whether balancers are being told to send phones here.
 	Ready func() bool
+	// Leased, if set, reports whether a server that is not ready still answers the lookups that its lease covers.
+	Leased func() bool
 	// Loading, if set, reports whether the backend has nothing to answer from yet.
 	Loading func() bool
 	// Origins, if set, returns those whose web pages may call. "*" stands for all.
@@ -179,6 +181,11 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 // connections would otherwise keep the caller on a server that it has itself given up.
 func (g *Gateway) dismisses(refusal *api.Error) bool {
 	return (refusal.Code == api.Unavailable || refusal.Code == api.Behind) && g.config.Ready != nil && !g.config.Ready()
+}
+
+// dismissesPipe is dismisses for a pipeline, which holds many phones' lookups. While a lease covers those, a refusal concerns only its own label.
+func (g *Gateway) dismissesPipe(refusal *api.Error) bool {
+	return g.dismisses(refusal) && (g.config.Leased == nil || !g.config.Leased())
 }
 
 // turnsAway reports whether to close a new connection before its handshake. Each that a loading server refuses

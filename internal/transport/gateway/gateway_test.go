@@ -34,6 +34,7 @@ type rig struct {
 	transport   api.Transport
 	calls       atomic.Int64
 	unready     atomic.Bool
+	leased      atomic.Bool
 	loading     atomic.Bool
 }
 
@@ -59,6 +60,7 @@ func newRigOf(t testing.TB, h host.Host, cores int, memory int64, backend Backen
 		Ops: api.Ops, Memory: memory / 2, Scheduler: admission.New(h, cores, memory/2),
 		Ready:       func() bool { return !r.unready.Load() },
 		Loading:     r.loading.Load,
+		Leased:      r.leased.Load,
 		Verifier:    func() *token.Verifier { return verifier },
 		Certificate: func() *tls.Certificate { return &r.credentials.Certificate },
 		Mount: AtRoot(func(ctx context.Context, q *api.Request, pass *token.Pass, out []byte) (api.Reply, error) {
@@ -199,6 +201,24 @@ func TestAServerThatIsNotReadyClosesAConnectionThatItRefuses(t *testing.T) {
 	got, _ := next(pipe)
 	if _, err := next(pipe); !strings.Contains(got, "no lease") || !errors.Is(err, io.EOF) {
 		t.Errorf("a pipeline got %q, and then %v", got, err)
+	}
+}
+
+func TestOneLabelsRefusalEndsNoPipelineWhileALeaseRuns(t *testing.T) {
+	r := newRig(t, 1<<30, func(_ context.Context, q *api.Request, _ *token.Pass, _ []byte) (api.Reply, error) {
+		if string(q.Body) == "at the fence" {
+			return api.Reply{}, api.Errorf(api.Unavailable, "no voter answered")
+		}
+		return api.Reply{Body: []byte("its value")}, nil
+	})
+	r.unready.Store(true)
+	r.leased.Store(true)
+	pipe := r.dialPipe(greeting, frame(request, 1, r.searchPayload("at the fence")))
+	pipe.SetDeadline(time.Now().Add(time.Minute))
+	refused, _ := next(pipe)
+	pipe.Write(frame(request, 2, r.searchPayload("leased")))
+	if got, err := next(pipe); !strings.Contains(refused, "no voter answered") || !strings.Contains(got, "its value") {
+		t.Errorf("a pipeline got %q, and then %q, %v", refused, got, err)
 	}
 }
 

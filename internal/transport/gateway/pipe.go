@@ -450,7 +450,7 @@ func (p *piped) ask(ctx context.Context, out []byte) (api.Reply, error) {
 func (p *piped) refuse(err error) error {
 	refusal := api.AsError(err)
 	if refusal.Code != api.Overloaded {
-		if p.dismisses(refusal) {
+		if p.dismissesPipe(refusal) {
 			p.dismiss(refusal)
 		}
 		return p.metersOf(p.mount).countRefusal(p.op, refusal)
