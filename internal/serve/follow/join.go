@@ -48,12 +48,13 @@ const attemptsPerWarning = 50
 func (f *Follower) isVoter() bool { return f.Place().Votes() && !f.State().Sealed }
 
 // keepLookout returns when a replica that has no vote finds that it has been replaced.
-func (f *Follower) keepLookout(ctx context.Context) error {
-	return f.roster.Lookout(ctx, f.lookouts, f.isVoter)
-}
+func (f *Follower) keepLookout(ctx context.Context) error { return f.roster.Lookout(ctx, f.lookouts) }
 
-// lookouts names a few replicas of this log, and of the last one, since a sealed log may have no other.
+// lookouts names a few replicas of this log, and of the last one, since a sealed log may have no other. A voter needs none.
 func (f *Follower) lookouts() []string {
+	if f.isVoter() {
+		return nil
+	}
 	place := f.Place()
 	names := place.Counterparts(place.Log)
 	if later := place.Cluster.After(place.Log.Name); len(later) > 0 && f.State().Sealed {

@@ -10,7 +10,7 @@ import (
 )
 
 // No sequencer tells a follower, or any replica of a sealed log, that it has been replaced. It would run on with its values,
-// where no operator's command finds it. So each replica asks a few others which process they reach under its name.
+// where no operator's command finds it. So such a replica asks a few others which process they reach under its name.
 
 // lookoutPause is the time between a replica's questions.
 const lookoutPause = 5 * time.Second
@@ -37,26 +37,22 @@ func (r *Roster) answerHolder(ctx context.Context, caller layout.Identity, askin
 	return &holder{*listed, found}, err
 }
 
-// Lookout returns ErrSuperseded once one of some peers shows that this process has been replaced, unless watched reports that the
-// sequencers would tell it. A silent peer shows nothing, and nor does one whose files are older, or whose name server is behind.
-func (r *Roster) Lookout(ctx context.Context, peers func() []string, watched func() bool) error {
+// Lookout returns ErrSuperseded once one of some peers shows that this process has been replaced.
+// A silent peer shows nothing, and nor does one whose files are older, or whose name server is behind.
+func (r *Roster) Lookout(ctx context.Context, peers func() []string) error {
 	foundBy := map[string]bool{}
 	for {
 		names := peers()
-		holders := make([]*holder, len(names))
-		own, err := r.listingOf(r.env.Self.Name)
-		_ = host.Each(r.env.Host, len(names), len(names), func(i int) error { // holders has the answers
-			if found, err := askHolder.Call(ctx, r.env.Net, names[i], new(r.process), 2*callLimit); err == nil {
-				holders[i] = found
-			}
-			return nil
-		})
+		holders := r.askHolders(ctx, names)
 		for i, h := range holders {
-			switch {
-			case h == nil, err != nil:
-			case h.Process == r.process:
+			if h != nil && h.Process == r.process {
 				foundBy[names[i]] = true
-			case h.replaces(own, foundBy[names[i]]) && !watched():
+			}
+		}
+		own, err := r.listingOf(r.env.Self.Name)
+		onlyJoined := len(foundBy) == 0 && r.Stamp().Joined // the log has just been sealed, and only its sequencers have looked
+		for i, h := range holders {
+			if err == nil && h != nil && h.Process != r.process && h.replaces(own, foundBy[names[i]] || onlyJoined) {
 				return ErrSuperseded
 			}
 		}
@@ -66,8 +62,20 @@ func (r *Roster) Lookout(ctx context.Context, peers func() []string, watched fun
 	}
 }
 
+// askHolders returns each peer's answer, or nil for one that gave none.
+func (r *Roster) askHolders(ctx context.Context, peers []string) []*holder {
+	holders := make([]*holder, len(peers))
+	_ = host.Each(r.env.Host, len(peers), len(peers), func(i int) error { // holders has the results
+		if found, err := askHolder.Call(ctx, r.env.Net, peers[i], new(r.process), 2*callLimit); err == nil {
+			holders[i] = found
+		}
+		return nil
+	})
+	return holders
+}
+
 // replaces reports whether a holder came after the asking process, which is another. Either later files have
-// moved the node, or the same peer once found the asking process at that address.
+// moved the node, or the sequencers or the same peer once found the asking process at that address.
 func (h *holder) replaces(own *listing, foundBefore bool) bool {
 	if h.Listing.Address != own.Address {
 		return h.Listing.Revision > own.Revision
