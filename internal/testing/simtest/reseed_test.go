@@ -86,7 +86,8 @@ func TestAReseedSignsAgainAHeadThatOnlyAWitnessStillHas(t *testing.T) {
 	c.accounts(3)
 	votes, feed := false, true
 	c.Net.Intercept = func(m sim.Message) bool {
-		return (votes || m.Method != protocol.Vote.Name) && (feed || m.Method != protocol.Pull.Name || m.To.Name == "old-a-1")
+		feedsA := m.To.Name == "old-a-1" || m.From.Name == "old-a-1" && !m.Answer
+		return (votes || m.Method != protocol.Vote.Name) && (feed || m.Method != protocol.Pull.Name || feedsA)
 	}
 	c.Sleep(2 * time.Second)
 	last := status(c, protocol.ReplicaStatus, "old-b-1").Cursor.Epochs
