@@ -16,6 +16,7 @@ type traceDraw struct{ *rand.Rand }
 // drawTraces returns a seed's traces. One seed in three also has one about crossing a seal, and perhaps a warning that is cut short. In another the
 // servers are of a release that knows nothing of that, and a further trace has an account service. The third may have one more story.
 // In one seed of four the servers at first know no descents, and every second seed has a trace about those. One in eight has one about a remembered tombstone.
+// One in four has a trace with a proxy, and one in eight a loss whose report is acknowledged.
 func drawTraces(seed uint64, honest bool) [][]traceMove {
 	r := traceDraw{rand.New(rand.NewPCG(seed, 0))}
 	traces := r.traces(seed, honest)
@@ -45,6 +46,11 @@ func drawTraces(seed uint64, honest bool) [][]traceMove {
 		traces = append(traces, r.descending(honest))
 	} else if seed%8 == 2 && !honest {
 		traces = append(traces, r.keptAtHome())
+	}
+	if seed%4 == 3 {
+		traces = append(traces, r.proxied(honest))
+	} else if seed%8 == 0 && honest {
+		traces = append(traces, r.uncheckedLoss())
 	}
 	return traces
 }

@@ -31,6 +31,7 @@ func (w *traceWorld) noteLosses(copied string) {
 		if p.loss.given > w.backedUpAt.current && since[0] != absentValue && !slices.Contains(since, copied) {
 			over, open := p.offered[copied]
 			wanted := max(over, p.asked[copied]) >= p.loss.given // it has itself asked for that value in place of the lost one
+			p.sound = slices.Concat(p.sound, since)
 			p.loss = traceLoss{lost: slices.Concat(p.loss.lost, since), revived: len(w.current), ended: w.branches[0].logs, outdone: open && !wanted, blind: p.joined && !wanted}
 		}
 	}
@@ -41,6 +42,7 @@ func (w *traceWorld) noteOffer(p *tracePhone, write *traceWrite, d *directory, l
 	p.offered[write.value] = p.loss.given
 	if d == w.branches[0] {
 		p.loss.repairs = append(p.loss.repairs, write.value)
+		p.choose(write.value)
 	}
 	update, err := kt.ParseUpdateRequest(request.Body)
 	if home := homeOf(d); err != nil || log >= len(d.logs) || d.logs[log] != home || update.Next() != uint64(home.Count(update.Label)) {
@@ -68,8 +70,19 @@ func isFrom(logs []*testLog, answer client.Answer) bool {
 
 // judgeLoss is shown every answer that says what the label's latest value is, from a call that began at some moment.
 func (w *traceWorld) judgeLoss(p *tracePhone, answer client.Answer, since traceMoment) {
-	if w.noteGiven(p, answer, since) && p.loss.lost != nil && !answer.Reverted && (w.revivedFor(p) || !p.repaired(answer)) {
+	switch {
+	case !w.noteGiven(p, answer, since), answer.Reverted:
+	case p.loss.lost != nil && (w.revivedFor(p) || !p.repaired(answer)):
 		w.breaks("%s was given a revived key, or an edit of it, with no flag, although it had verified a later one", p.name)
+	case p.sound != nil && !slices.Contains(p.sound, valueIn(answer)):
+		w.breaks("%s was given a revived label with no flag, and its user has not checked it", p.name)
+	}
+}
+
+// choose notes a value that a phone is having written.
+func (p *tracePhone) choose(value string) {
+	if p.sound != nil {
+		p.sound = append(p.sound, value)
 	}
 }
 
@@ -121,6 +134,18 @@ func (r traceDraw) interruptedWarning() []traceMove {
 	return slices.Concat(
 		[]traceMove{play(updateMove, ownerPhone), {kind: backupMove}}, edit, []traceMove{play(lookupMove, reader), {kind: recoverMove}, {kind: waitMove}, mishap, play(first, reader)},
 		edit, []traceMove{r.move(lookupMove, reader)})
+}
+
+// uncheckedLoss has a phone lose a revocation or a sign-up, and acknowledge the report. The tablet writes before that or after it.
+func (r traceDraw) uncheckedLoss() []traceMove {
+	reader := drawFrom(r, ownerPhone, contactPhone)
+	write := func() []traceMove {
+		return r.maybe(play(ownMove, tabletPhone), traceMove{kind: drawFrom(r, updateMove, reviveMove), phone: tabletPhone, log: r.IntN(3)})
+	}
+	return slices.Concat(
+		r.maybe(play(updateMove, ownerPhone)), []traceMove{{kind: backupMove}, play(ownMove, tabletPhone), play(updateMove, tabletPhone), play(lookupMove, reader), {kind: recoverMove}},
+		write(), []traceMove{r.move(monitorMove, reader)}, r.maybe(play(ownMove, ownerPhone)), finished(r.maybe(r.operator()...)), write(),
+		r.maybe(traceMove{kind: recoverMove}, r.move(monitorMove, reader)), []traceMove{r.move(lookupMove, reader)})
 }
 
 // Each of these takes too many moves in a row to be drawn often.

@@ -38,6 +38,7 @@ type traceLink struct {
 	sideArchives int                // for how many logs it is given the side branch's archive, whatever its own branch
 	unrecognised bool               // the operator cannot tell its anonymous requests from anyone's
 	archiveHangs bool
+	blanked      bool // a proxy has stood in its way
 	crossings
 
 	next mishaps
@@ -53,6 +54,8 @@ type mishaps struct {
 	trouble *trouble
 	denial  *denial
 	feigned bool
+	doubled bool
+	hides   hider
 }
 
 type accident int
@@ -158,6 +161,7 @@ func (w *traceWorld) carry(p *tracePhone, c *traceCall, url string, request *api
 	if c.feigned && writes {
 		deliver = func() (*api.Reply, error) { return d.feignWrite(url, request) }
 	}
+	deliver = c.proxy(d, url, request, deliver)
 	strikes := t != nil && !t.struck && t.accident != crash && (t.at == c.requests || t.at == 0 && writes)
 	after := t != nil && t.struck
 	if strikes {

@@ -44,6 +44,7 @@ type tracePhone struct {
 	busy *traceCall // a call that the network is holding up
 
 	loss        traceLoss
+	sound       []string          // after a loss, the values that need no flag, until the label has one of them; otherwise nil
 	budget      *client.Budget    // if it monitors only in short background tasks
 	reads       bool              // it has read the enrolment
 	seen        string            // by its latest lookup
@@ -354,6 +355,10 @@ func (w *traceWorld) caution(p *tracePhone, change client.Change) string {
 	case client.CaveatUnread: // which excuses nothing
 		if w.honest && !w.isAnothers(p, change) {
 			w.breaks("%s was warned of a version that no other device wrote", p.name)
+		}
+	case client.CaveatOverdue: // which excuses nothing either
+		if w.honest && !p.blanked {
+			w.breaks("%s was told of an overdue value, and none was withheld", p.name)
 		}
 	case client.CaveatRecovered, client.CaveatLost:
 		for earlier := range era {

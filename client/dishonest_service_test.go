@@ -66,6 +66,7 @@ func (w *traceWorld) expect(m traceMove) string {
 			w.known[i].until = until
 		}
 	}
+	p.choose(value)
 	w.known, w.outbox = append(w.known, knownValue{value: value}), append(w.outbox, value)
 	return fmt.Sprintf("the owner expects %q within %.0f days", value, within.Hours()/24)
 }
@@ -101,13 +102,14 @@ func (w *traceWorld) publish(m traceMove) string {
 	return fmt.Sprintf("the account service writes %q", value)
 }
 
-// judgeChange is shown each change that Monitor reports. Where no log is gone, nothing casts doubt on an honest service.
+// judgeChange is shown each change that Monitor reports. Nothing casts doubt on an honest service but a log that is gone, a
+// withheld value or another device.
 func (w *traceWorld) judgeChange(p *tracePhone, change client.Change) {
 	at := placedVersion{change.Log.ID, change.Version}
 	if p != w.phones[ownerPhone] || string(change.Label) != tracedLabel {
 		return
 	}
-	if gone := w.era() > 0 || w.branches[0].logs[0].down; w.honest && w.excused[at] && !gone {
+	if gone := w.era() > 0 || w.branches[0].logs[0].down; w.honest && w.excused[at] && !gone && !p.blanked && !w.phones[tabletPhone].owns {
 		w.breaks("the owner was told of a version that it was expecting")
 	}
 	delete(w.unexcused, at)

@@ -3,6 +3,7 @@ package client_test
 // A seeded search for a dishonest log that nobody catches. internal/testing/README.md describes it.
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"runtime"
@@ -11,6 +12,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"keyferry.example/keyferry/client"
 )
 
 var (
@@ -71,6 +74,7 @@ func playSeed(t *testing.T, seed uint64, honest bool) {
 type traceOutcome struct {
 	fault             string
 	alarmed, deceived bool
+	lie               client.Lie // of the alarm
 	told              []string
 }
 
@@ -85,7 +89,12 @@ func playTrace(start *directory, trace []traceMove, honest bool) traceOutcome {
 	case honest:
 		outcome.fault = w.wronged()
 	default:
-		outcome.fault = w.unnoticed()
+		if outcome.fault = w.unnoticed(); outcome.fault == "" && w.alarm == nil {
+			outcome.fault = hiddenAlarm(start, trace)
+		}
+	}
+	if alarm, ok := errors.AsType[*client.MisbehaviorError](w.alarm); ok {
+		outcome.lie = alarm.Lie
 	}
 	outcome.told = w.told
 	return outcome

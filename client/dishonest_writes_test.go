@@ -56,12 +56,13 @@ type traceOwner struct {
 	knew     map[string]int         // how many values were known at that moment
 	asked    map[string]int         // its traceLoss.given at that moment
 	offered  map[string]int         // the place in traceLedger.current that each of those was last sent to follow
+	withheld map[placedVersion]bool // the versions that it was told of without their values
 	read     *client.Answer         // its latest
 	write    *traceWrite            // its latest
 }
 
 func newTraceOwner() traceOwner {
-	return traceOwner{told: map[string]bool{absentValue: true}, expected: map[string]bool{}, untold: map[string]traceMoment{}, knew: map[string]int{}, asked: map[string]int{}, offered: map[string]int{}}
+	return traceOwner{told: map[string]bool{absentValue: true}, expected: map[string]bool{}, untold: map[string]traceMoment{}, knew: map[string]int{}, asked: map[string]int{}, offered: map[string]int{}, withheld: map[placedVersion]bool{}}
 }
 
 // traceWrite is one call of Replace.
@@ -117,6 +118,9 @@ func (w *traceWorld) observe() {
 	for _, p := range w.phones {
 		if p.owns && !p.joined {
 			p.told[value] = true
+		}
+		if slices.Contains(p.sound, value) {
+			p.sound = nil
 		}
 		if p.revoked == value {
 			p.revoked = ""
@@ -307,7 +311,9 @@ func (w *traceWorld) own(m traceMove) string {
 	w.observe()
 	since := w.moment()
 	return w.call(m, "catches up", func(ctx context.Context, p *tracePhone) (err error) {
-		answer, err = p.Own(ctx, []byte(tracedLabel))
+		if answer, err = p.Own(ctx, []byte(tracedLabel)); answer.Reverted { // as an app does that acknowledges every base
+			_ = p.Acknowledge(ctx, answer)
+		}
 		return err
 	}, func(p *tracePhone, err error) string {
 		if err != nil {
@@ -341,8 +347,10 @@ func (w *traceWorld) report(p *tracePhone, change client.Change) bool {
 		p.told[value], p.expected[value] = true, true
 		return false // it has been known since the flood, and only for as long as it was current
 	}
-	// A recovery that goes back to the device's own value is news.
-	if w.honest && !w.lossy && !change.Erased && !change.Withheld && !slices.ContainsFunc(w.authors[value], func(author *tracePhone) bool { return author != p }) {
+	at := placedVersion{change.Log.ID, change.Version}
+	p.withheld[at] = p.withheld[at] || change.Withheld && p.blanked
+	// A recovery that goes back to the device's own value is news, and so is the value of any version that was withheld.
+	if w.honest && !w.lossy && !p.withheld[at] && !change.Erased && !change.Withheld && !slices.ContainsFunc(w.authors[value], func(author *tracePhone) bool { return author != p }) {
 		w.breaks("%s was told of a change that no other device made", p.name)
 	}
 	w.learn(p, value)

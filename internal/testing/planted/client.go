@@ -16,6 +16,9 @@ var (
 	unnoticed  = Fault{Text: "and nobody noticed"}
 	unexcused  = Fault{Text: "that no expectation excuses"}
 	overwrites = Fault{"wrote over a version that it was never told of", true}
+	unchecked  = Fault{"its user has not checked it", true}
+	accused    = Fault{"an honest log was accused", true}
+	hidden     = Fault{Text: "a withheld value has hidden an alarm"}
 	unwarned   = Fault{"lost a key that it had verified to a recovery", true}
 )
 
@@ -102,6 +105,24 @@ var ClientBugs = []ClientBug{
 		{"client/internal/state/recovery.go", "a.Expected.Forget(len(names))", "a.Expected = Account{}.Expected"},
 	}}, unnoticed},
 
+	{Bug{"failed-expect-stays-armed", []Edit{
+		{"client/expect.go", "\tif err == nil {\n\t\terr = read(d,", "_ = read(d, func(s *state.State) error { return arm(s, label, digest, timestampOf(deadline), now) })\nif err == nil {\nerr = read(d,"},
+	}}, accused},
+
+	// Withheld versions.
+	{Bug{"withheld-value-is-missing", []Edit{
+		{"client/internal/monitor/expected.go", "if len(check.Versions) > 0 {", "if false {"},
+	}}, accused},
+	{Bug{"revealed-value-is-still-awaited", []Edit{
+		{"client/internal/expect/expect.go", "{ s.Meet(update.Content{}, v) }", "{}"},
+	}}, accused},
+	{Bug{"withheld-value-ends-the-deadline", []Edit{
+		{"client/internal/monitor/expected.go", " && !d.lastIsWithheld() {", " {"},
+	}}, hidden},
+	{Bug{"withheld-value-ends-the-comparison", []Edit{
+		{"client/internal/monitor/draft.go", "\t\td.suspendCopy(id, content, verdict)\n", ""},
+	}}, hidden},
+
 	// Duties that a phone could drop.
 	{Bug{"closing-drops-the-map", []Edit{
 		{"kt/verify_close.go", "o.verified, o.keys = reached, x.keys", "o.verified, o.keys, o.entries = reached, x.keys, nil"},
@@ -153,6 +174,15 @@ var ClientBugs = []ClientBug{
 	{Bug{"later-version-excuses-loss", []Edit{
 		{"client/internal/monitor/loss.go", "\tmark, suspect :=", "if current.Version > 0 {\ns.Compared(label)\n}\nmark, suspect :="},
 	}}, unwarned},
+	{Bug{"only-the-copy-is-distrusted", []Edit{
+		{"client/internal/state/mark.go", "\t\tdistrust(s, n)\n", "if n.Version == 0 {\ndistrust(s, n)\n}\n"},
+	}}, unchecked},
+	{Bug{"report-ends-the-distrust", []Edit{
+		{"client/internal/state/state.go", "\t\t\tsetMark(s, label, m)\n", "setMark(s, label, m)\nendDistrust(s, []byte(label))\n"},
+	}}, unchecked},
+	{Bug{"any-answer-ends-the-distrust", []Edit{
+		{"client/internal/state/distrust.go", "if id == CheckID(s, digest) {", "if true {"},
+	}}, unchecked},
 	{Bug{"late-recovered-copy", []Edit{
 		{"client/internal/monitor/draft.go", "if d.copiedBy > 0 &&", "if false &&"},
 	}}, unnoticed},
@@ -194,6 +224,9 @@ var ClientBugs = []ClientBug{
 	{Bug{"earlier-value-counts", []Edit{
 		{"client/internal/update/attempt.go", "if s.Landed.Content == value {", "if false {"},
 	}}, Fault{"is saved where it is not", true}},
+	{Bug{"too-large-saved-nothing", []Edit{
+		{"client/internal/fetch/objection.go", "api.ReasonOf(refusal) == api.Full", "refusal.Code == api.TooLarge"},
+	}}, Fault{"said that it had saved nothing, and had", true}},
 	{Bug{"claim-counts", []Edit{
 		{"client/internal/monitor/write.go", "q.w.filledAt = sizeOf{r.Log.ID, kt.UnverifiedSize(reply.Body)}", `q.w.Answers[q.known.Next()] = q.w.Answers[q.known]
 			sent := updateAfter(r, q.label, q.known.Versions)
