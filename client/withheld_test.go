@@ -19,13 +19,19 @@ import (
 // withhold has a phone shown no bytes of some values of Alice's, until its network is set again.
 func (p *phone) withhold(values ...string) {
 	p.network = func(url string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+		return p.d.blanking(func(value string) bool { return slices.Contains(values, value) })(url, request, deliver)
+	}
+}
+
+// blanking does to each answer what any proxy can: it takes out the bytes of some replaced values of Alice's.
+func (d *directory) blanking(hides func(value string) bool) network {
+	return func(url string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
 		return tamper(func(question *api.Request, result *api.BatchResult) {
-			p.d.blank(int(url[0]-'0'), question, result, func(value string) bool { return slices.Contains(values, value) })
+			d.blank(int(url[0]-'0'), question, result, hides)
 		})(url, request, deliver)
 	}
 }
 
-// blank does to an answer what any proxy can: it takes out the bytes of some replaced values of Alice's.
 func (d *directory) blank(log int, question *api.Request, result *api.BatchResult, hides func(value string) bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -71,7 +77,7 @@ func (p *phone) recounts() string {
 }
 
 // In a story, ?X expects a value within a day, +X has another device write it, and >X moves the label with X as its copy.
-// ~XY is a Monitor from which X and Y are withheld, and ~ alone is an ordinary one. The label starts with the value A.
+// ~XY is a Monitor from which X and Y are withheld, and ~ alone is an ordinary one. *X is such a call of Own. The label starts with the value A.
 func TestAWithheldVersionSettlesNothing(t *testing.T) {
 	for story, want := range map[string]string{
 		"?B +B +T wait ~B ~B ~ wait ~":    "? T overdue||B|",
@@ -95,6 +101,7 @@ func TestAWithheldVersionSettlesNothing(t *testing.T) {
 		"+S >S ~S ~ ~":                    "? S|S|",
 		"+S > ~S ~":                       "?|S !",
 		">F +T ~F ~":                      "? T|F !",
+		">A +T *A ~":                      "T",
 		">A +T ~A ~":                      "? T|A",
 		"+S >F +T ~SF ~F ~":               "? ? T|S|F !",
 		"+S >F +T ~SF ~S ~":               "? ? T|F|S !",
@@ -130,6 +137,9 @@ func tellWithheld(d *directory, story string) string {
 		case '>':
 			d.declare()
 			d.moveAs("alice", map[bool][]byte{true: user(value)}[value != ""])
+		case '*':
+			p.withhold(value)
+			p.own("alice")
 		case '~':
 			p.withhold(strings.Split(value, "")...)
 			told = append(told, p.recounts())

@@ -30,6 +30,12 @@ func (e *Erasures) awaitsCopy(id VersionID) bool {
 	return slices.ContainsFunc(e.Suspended, func(c Suspense) bool { return c.Lie == LieCopy && c.needs(id) })
 }
 
+func (e *Erasures) isTrueCopy(id VersionID, content update.Content) bool {
+	return slices.ContainsFunc(e.Suspended, func(c Suspense) bool {
+		return c.Lie == LieCopy && c.About == id && slices.Contains(c.Digests, content.Digest)
+	})
+}
+
 // resume gives a version's content to the checks that wait for it, for an account that is being edited. The content is Unknown
 // if the version is erased. An erased version leaves nothing to compare a copy with, and does not excuse an expected value.
 func resume(s *State, a *Account, id VersionID, content update.Content) {

@@ -110,8 +110,11 @@ func Reveal(s *State, w Withheld, content update.Content, n Notice) {
 	}
 	a = a.Clone()
 	a.Erasures.forget(w.VersionID)
-	RetractErasure(s, w.Log, n.Label, w.Version)
-	s.Notify(n)
+	// A true copy is no change, so it needs no notice unless the app has acknowledged that it was withheld.
+	before := len(s.Notices)
+	if RetractErasure(s, w.Log, n.Label, w.Version); len(s.Notices) == before || !a.Erasures.isTrueCopy(w.VersionID, content) {
+		s.Notify(n)
+	}
 	if place, ok := placeOf(s, w.VersionID); ok {
 		a.Expected.Reveal(update.Version{Place: place, Content: content})
 	}
