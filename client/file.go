@@ -114,7 +114,7 @@ func (f *File) read() error {
 	if err := replay(content[fileHeader:size], f.records, false); err != nil {
 		return err
 	}
-	f.size, f.limit = size, 2*len(appendRecords(nil, f.records.sorted()))+fileSlack
+	f.size, f.limit = size, 2*f.records.size()+fileSlack
 	return nil
 }
 

@@ -47,6 +47,14 @@ func (s recordSet) apply(changes []Record) {
 	}
 }
 
+// size returns about how many bytes the records take in a file.
+func (s recordSet) size() (bytes int) {
+	for key, value := range s {
+		bytes += len(key) + len(value) + 2
+	}
+	return bytes
+}
+
 func (s recordSet) sorted() []Record {
 	records := make([]Record, 0, len(s))
 	for _, key := range slices.Sorted(maps.Keys(s)) {

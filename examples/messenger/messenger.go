@@ -163,6 +163,8 @@ func (m *messenger) describe(change client.Change) string {
 		return fmt.Sprintf("a recovery has left your account with %v; publish again, and remove any key that you had revoked", keys)
 	case change.Caveat == client.CaveatReverted:
 		return fmt.Sprintf("a recovery has left %q with %v; do not trust those keys until you have checked them another way", change.Label, keys)
+	case change.Caveat == client.CaveatFlooded:
+		return "your account has had too many changes to list; if you did not make them, its token is stolen"
 	case change.Caveat != "":
 		return fmt.Sprintf("this device could not check the directory in full: %s", change.Caveat)
 	case change.Withheld:

@@ -67,6 +67,9 @@ func (v *visit) apply(s *state.State, l *state.Log) {
 		s.TellOwner(v.Account, n)
 	}
 	state.SettleErasures(s, v.Account, v.marks...)
+	if len(v.notices) > 0 {
+		state.BoundChanges(s, v.Label)
+	}
 	if !v.Same(v.base) { // or it would overtake a round in another log for nothing
 		s.SetAccount(v.Account)
 	}

@@ -216,6 +216,9 @@ func (s *State) Load(records iter.Seq2[string, []byte]) error {
 	keepOwnedTombstones(s)
 	for _, a := range s.Accounts {
 		reopenFor(s, a)
+		if format <= formatsWithoutDistrust { // which had no such bound either
+			BoundChanges(s, a.Label)
+		}
 	}
 	for _, l := range s.Logs {
 		if l.OwesComparison() {

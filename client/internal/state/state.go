@@ -121,6 +121,7 @@ const (
 	CaveatSkipped   Caveat = "the app left the log before this device had checked it"
 	CaveatUnread    Caveat = "versions that this device did not write can no longer be read"
 	CaveatOverdue   Caveat = "an expected value is overdue, unless it is in a version that was withheld"
+	CaveatFlooded   Caveat = "a label has had more changes than a report can hold, so only the latest are listed"
 	CaveatRecovered Caveat = "the directory was recovered into this log"
 	CaveatStolen    Caveat = "the directory was recovered into this log, because a signing key was stolen"
 	CaveatLost      Caveat = "entries that this device had seen were lost"
