@@ -34,11 +34,17 @@ const CHANGES = `
   ) AS sized
   WHERE coalesce(ahead, 0) < $2`;
 
+// reset_keys ends an account's errors, and cannot end one that is written after it from an earlier snapshot.
+// So each statement below that writes an error holds the account's lock first, as any change to the account does.
+
 // A stale row is done only if its account has changed since it was read, since that change has a row of its own.
 const BEHIND = `
   UPDATE outbox SET error = concat('the directory has a revision that this database never made: ', stale.overrule)
-  FROM json_to_recordset($1) AS stale (ids uuid[], revision bigint, overrule text), accounts
-  WHERE id = ANY(stale.ids) AND accounts.label = outbox.label AND accounts.revision <= stale.revision`;
+  FROM (
+    SELECT ids, overrule FROM json_to_recordset($1) AS stale (ids uuid[], label text, revision bigint, overrule text)
+    JOIN accounts USING (label) WHERE accounts.revision <= stale.revision FOR SHARE OF accounts
+  ) AS stale
+  WHERE id = ANY(stale.ids)`;
 
 // Keys that come from before a restore may be the very ones that were erased, so only later keys resolve a conflict.
 // An erased account has no keys to edit, unless a restore has brought them back. A phone's write may be a revocation that this
@@ -59,7 +65,14 @@ const LOST = `
   INSERT INTO outbox (label, error)
   SELECT label, 'this database has lost a change that was sent to the directory'
   FROM json_to_recordset($1) AS sent (label text, revision bigint) JOIN accounts USING (label)
-  WHERE accounts.revision < sent.revision`;
+  WHERE accounts.revision < sent.revision FOR SHARE OF accounts`;
+
+// A reset that has come since the account was read has ended this error in advance.
+const REFUSE = `
+  UPDATE outbox SET error = $2
+  WHERE id = ANY($1) AND NOT EXISTS (SELECT FROM outbox WHERE label = $3 AND resets AND made > $4)`;
+
+const LOCK = "SELECT FROM outbox JOIN accounts USING (label) WHERE id = $1 FOR SHARE OF accounts SKIP LOCKED";
 
 const REQUEUE = "UPDATE outbox SET attempts = attempts + 1, due = clock_timestamp() WHERE id = ANY($1)";
 
@@ -76,7 +89,9 @@ const database = new pg.Pool({
   // The server must give up first. A backend that waits for a lock outlives its client, and keeps its connection's slot.
   statement_timeout: DATABASE_LIMIT_MS - 2000,
 });
-database.on("error", (error) => console.error(`${error}`));
+/** @type {(error: Error) => void} */
+const logError = (error) => console.error(`${error}`);
+database.on("error", logError);
 
 /**
  * @param {"publish" | "compare"} operation
@@ -161,6 +176,30 @@ async function forget(changes) {
   await database.query("DELETE FROM outbox WHERE id = ANY($1) AND error IS NULL", [idsOf(changes)]);
 }
 
+/**
+ * Runs a statement that sees every change to an account. It does nothing while one is under way, and the rows then come again.
+ * @param {string} id of one of the account's rows in the outbox
+ * @param {string} statement
+ * @param {unknown[]} values
+ * @returns {Promise<void>}
+ */
+async function withAccountLocked(id, statement, values) {
+  const connection = await database.connect();
+  let failed = true;
+  connection.on("error", logError); // the pool listens only while a connection is idle
+  try {
+    await connection.query("BEGIN");
+    const { rowCount } = await connection.query(LOCK, [id]);
+    if (rowCount === 1) {
+      await connection.query(statement, values);
+    }
+    await connection.query("COMMIT");
+    failed = false;
+  } finally {
+    connection.off("error", logError).release(failed); // which closes it after a failure
+  }
+}
+
 /** @type {Change[]} the last batch, until the database has been checked to have its changes still */
 let sent = [];
 
@@ -183,15 +222,15 @@ async function relayBatch() {
   /** @type {(...outcomes: string[]) => typeof results} */
   const having = (...outcomes) => results.filter((result) => outcomes.includes(result.outcome));
 
-  await database.query(BEHIND, [JSON.stringify(having("stale"), ["ids", "revision", "overrule"])]);
+  await database.query(BEHIND, [JSON.stringify(having("stale"), ["ids", "label", "revision", "overrule"])]);
   const done = having("saved", "unchanged", "stale");
   await forget(done);
   for (const { ids, label, replaces, reason, published } of having("conflict")) {
     const doubt = `the label was ${reason}, and the relay cannot tell if these keys are newer: check them, then call reset_keys`;
-    await database.query(RESOLVE, [ids, replaces, doubt, label, reason, published]);
+    await withAccountLocked(ids[0], RESOLVE, [ids, replaces, doubt, label, reason, published]);
   }
-  for (const { ids, error } of having("invalid")) {
-    await database.query("UPDATE outbox SET error = $2 WHERE id = ANY($1)", [ids, error]);
+  for (const { ids, label, revision, error } of having("invalid")) {
+    await withAccountLocked(ids[0], REFUSE, [ids, error, label, revision]);
   }
   const waiting = having("retry");
   if (waiting.length > 0) {

@@ -298,6 +298,35 @@ test("a reset revokes what a phone has written, with no operator", { timeout: 30
   assert.deepEqual(await failed(), []);
 });
 
+test("a reset that is still open when the relay meets a conflict is published", { timeout: 300_000 }, async (t) => {
+  const { sql, keyferry, relay, set, lookUp, failed } = await startService(t);
+  await sql("INSERT INTO accounts VALUES ('alice', 'first')");
+  await relay();
+  await keyferry("update", "--device", "stolen", "alice", "by a thief");
+  await set("alice", "edited");
+  const service = new pg.Client();
+  await service.connect();
+  await service.query("BEGIN; SELECT reset_keys('alice', 'revoked')");
+  const relayed = relay();
+  // The relay has met the conflict once it waits for the reset, or has given way to it.
+  const met = "SELECT FROM pg_stat_activity WHERE wait_event_type = 'Lock' OR query = 'COMMIT'";
+  while ((await sql(met)).length === 0) await sleep(10, null, { signal: t.signal });
+  await service.query("COMMIT");
+  await service.end();
+  await relayed;
+  assert.match(await lookUp("alice"), /revoked/);
+  assert.deepEqual(await failed(), []);
+});
+
+test("a refusal of the keys that a reset has replaced leaves no error", { timeout: 60_000 }, async (t) => {
+  const undo = undoer(t);
+  const sql = await startPostgres(undo);
+  await sql("INSERT INTO accounts VALUES ('saved-1', repeat('k', 70000)::bytea)");
+  await startMockedRelay(undo, (body) => body.length > 70000 && sql("SELECT reset_keys('saved-1', 'short')"));
+  await drain(sql, t.signal);
+  assert.deepEqual(await sql("SELECT error FROM outbox"), []);
+});
+
 test("neither an edit, a sign-up nor a repeated reset undoes a phone's revocation", { timeout: 300_000 }, async (t) => {
   const { sql, folder, keyferry, relay, lookUp, failed } = await startService(t);
   await sql("INSERT INTO accounts VALUES ('edited', 'first')");
