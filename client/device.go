@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -56,8 +57,11 @@ func (f *family) token(ctx context.Context, owner []byte) (string, error) {
 	if f.options.Tokens == nil {
 		return "", nil
 	}
-	token, err := f.options.Tokens(ctx, owner)
-	if err != nil {
+	token, err := f.options.Tokens(ctx, bytes.Clone(owner))
+	switch {
+	case err != nil && errors.Is(ctx.Err(), context.Canceled): // which says nothing of the app's tokens
+		return "", ctx.Err()
+	case err != nil:
 		return "", fmt.Errorf("%w: %w", ErrNoToken, err)
 	}
 	return token, nil

@@ -67,7 +67,7 @@ type Options struct {
 	// a slow request, but does not cancel it.
 	Transport api.Transport
 	// Tokens returns the owner's token for a label, or a lookup token if label is nil.
-	// It is asked on every request, so it should cache.
+	// It is asked on every request, so it should cache. Like Archive, it runs on a task of its own, and may outlast the call.
 	Tokens func(ctx context.Context, label []byte) (string, error)
 	// Storage keeps the state, and is required. See [OpenFile] and [NoStorage].
 	Storage Storage
@@ -131,7 +131,11 @@ func (o Options) withDefaults() (Options, error) {
 		o.Runtime = clock.System()
 	}
 	if o.Archive != nil {
+		o.Archive = clock.Detach(o.Runtime, o.Archive)
 		o.Archive = fetch.WithinShare(o.Archive, o.Runtime)
+	}
+	if o.Tokens != nil {
+		o.Tokens = clock.Detach(o.Runtime, o.Tokens)
 	}
 	o.ReadPatience = cmp.Or(o.ReadPatience, 750*time.Millisecond)
 	o.WritePatience = cmp.Or(o.WritePatience, 15*time.Second)

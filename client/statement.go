@@ -157,10 +157,25 @@ func (c *Client) standingIn(ctx context.Context, log Log, r *receipt.Summary, de
 	return r.Standing(device, answer)
 }
 
+var errNoRegistrar = api.Errorf(api.Unavailable, "no registrar is known yet; once there is one, the operator must publish the archive")
+
+// findRegistrar reads and stores the list of addresses if the device knows of no registrar, since the app may be older than that.
+func findRegistrar(ctx context.Context, d *device, about Log) error {
+	switch {
+	case d.network.Registrar() != "":
+		return nil
+	case !d.network.AwaitAddresses(ctx):
+		return errors.New("client: Options.Registrar is not set")
+	case d.network.Registrar() == "":
+		return cmp.Or(ctx.Err(), about.refused(time.Minute, errNoRegistrar))
+	}
+	return d.flush(ctx)
+}
+
 // askRegistrar is as patient as catching up is, and backs off in the same way.
 func (c *Client) askRegistrar(ctx context.Context, about Log, op api.Op, body []byte) ([]byte, error) {
-	if c.d.network.Registrar() == "" {
-		return nil, errors.New("client: Options.Registrar is not set")
+	if err := findRegistrar(ctx, c.d, about); err != nil {
+		return nil, err
 	}
 	token, err := c.d.token(ctx, nil)
 	if err != nil {

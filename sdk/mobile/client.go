@@ -48,26 +48,7 @@ func (o *Options) AddPin(log string, size int64, root string) error {
 // SetRegion names the directory's region that is nearest to the device. Requests start there, and go elsewhere when it fails.
 func (o *Options) SetRegion(region string) { o.region = region }
 
-// token does not outwait its call, since the app cannot be told to stop.
-func (o *Options) token(ctx context.Context, label []byte) (string, error) {
-	var (
-		token string
-		err   error
-	)
-	answered := make(chan struct{})
-	go func() {
-		defer close(answered)
-		token, err = o.askApp(label)
-	}()
-	select {
-	case <-answered:
-		return token, err
-	case <-ctx.Done():
-		return "", ctx.Err()
-	}
-}
-
-func (o *Options) askApp(label []byte) (string, error) {
+func (o *Options) token(_ context.Context, label []byte) (string, error) {
 	if label == nil {
 		return o.tokens.LookupToken()
 	}

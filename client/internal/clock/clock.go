@@ -87,6 +87,26 @@ func After(ctx context.Context, r Runtime, limit time.Duration, f func()) {
 	})
 }
 
+// Detach returns a callback of the app's, made to run on a task of its own, and to be awaited only while its context lasts.
+// A call that follows a recovery waits for all others to end, so one callback that ignored its context could stop every call.
+func Detach[A, R any](r Runtime, callback func(context.Context, A) (R, error)) func(context.Context, A) (R, error) {
+	return func(ctx context.Context, argument A) (none R, _ error) {
+		var outcome struct {
+			result R
+			err    error
+		}
+		done := make(chan struct{})
+		r.Go(func() {
+			defer close(done)
+			outcome.result, outcome.err = callback(ctx, argument)
+		})
+		if err := Pause(ctx, r, done, Forever); err != nil {
+			return none, err
+		}
+		return outcome.result, outcome.err
+	}
+}
+
 // Random draws from crypto/rand, which a simulator replaces.
 func Random() uint64 {
 	var b [8]byte

@@ -130,6 +130,15 @@ func (n *Network) readAddresses(ctx context.Context, interval time.Duration) cha
 	return reading
 }
 
+// AwaitAddresses reads the list afresh, and waits for that as long as monitoring would. It reports whether the app has a list to read.
+func (n *Network) AwaitAddresses(ctx context.Context) bool {
+	reading := n.readAddresses(ctx, 0)
+	if reading != nil {
+		_ = clock.Pause(ctx, n.options.Runtime, reading, n.options.MonitorPatience) // the caller sees to ctx
+	}
+	return reading != nil
+}
+
 // watchAddresses has the list read in the background, if the delivery is in trouble or can afford it.
 func (d *Delivery) watchAddresses(ctx context.Context, refused bool) {
 	switch {

@@ -1,0 +1,140 @@
+package client_test
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/platform/wire/addresses"
+	"keyferry.example/keyferry/internal/testing/knownbug"
+	"keyferry.example/keyferry/kt/archive"
+)
+
+// blocking makes a phone's callback ignore its context for half an hour, once the flag is set. Tokens does so once,
+// and Archive for every file but a notice.
+func blocking(callback string, blocks *atomic.Bool) func(*client.Options) {
+	return func(o *client.Options) {
+		tokens, files := o.Tokens, o.Archive
+		o.Tokens = func(ctx context.Context, label []byte) (string, error) {
+			if callback == "Tokens" && blocks.Swap(false) {
+				time.Sleep(30 * time.Minute)
+			}
+			return tokens(ctx, label)
+		}
+		o.Archive = func(ctx context.Context, name string) ([]byte, error) {
+			if callback == "Archive" && name != archive.NoticeName && blocks.Load() {
+				time.Sleep(30 * time.Minute)
+				return nil, errLost
+			}
+			return files(ctx, name)
+		}
+	}
+}
+
+func TestACallbackThatBlocksStopsNoOtherCallAfterARecovery(t *testing.T) {
+	for _, callback := range []string{"Tokens", "Archive"} {
+		t.Run(callback, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				var blocks atomic.Bool
+				d.set("alice", "keys")
+				p := d.phone(withRecoveryKey, blocking(callback, &blocks))
+				p.expect("alice", "keys", 0)
+				d.set("bob", "keys") // so that only the archive can show where the phone's head leads
+				if callback == "Tokens" {
+					blocks.Store(true)
+					go p.Lookup(ctx, []byte("alice"))
+				}
+				time.Sleep(time.Minute)
+				synctest.Wait()
+				d.postNotice(*d.abandon(), offlineKey)
+				d.logs[0].down = true
+				if callback == "Archive" {
+					blocks.Store(true)
+					go p.Lookup(ctx, []byte("alice"))
+				}
+				time.Sleep(time.Minute)
+				limited, cancel := context.WithTimeout(ctx, time.Minute)
+				defer cancel()
+				if _, err := p.Lookup(limited, []byte("alice")); err != nil {
+					t.Error(err)
+				}
+			})
+		})
+	}
+}
+
+func TestACallEndsWithItsContextThoughACallbackBlocks(t *testing.T) {
+	for _, callback := range []string{"Tokens", "Archive"} {
+		t.Run(callback, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				var blocks atomic.Bool
+				p := d.phone(blocking(callback, &blocks))
+				if p.update("alice", "keys"); callback == "Archive" {
+					d.migrate()
+					d.retire(0)
+				}
+				blocks.Store(true)
+				limited, cancel := context.WithCancel(ctx)
+				time.AfterFunc(time.Minute, cancel)
+				if took := timed(func() { p.Monitor(limited) }); took > 2*time.Minute {
+					t.Errorf("it took %v", took)
+				}
+			})
+		})
+	}
+}
+
+func TestAttestFindsARegistrarThatTheAppDoesNotShip(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone(listing, func(o *client.Options) {
+			o.Archive = func(ctx context.Context, name string) ([]byte, error) {
+				time.Sleep(3 * time.Second)
+				return d.fetchFile(ctx, name)
+			}
+		})
+		p.network = func(url string, _ *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+			if url == "registrar" {
+				return new(api.Reply), nil
+			}
+			return deliver()
+		}
+		p.update("alice", "keys")
+		d.migrate()
+		p.monitor()
+		time.Sleep(time.Minute) // for the reading that Monitor began, which finds no list
+		key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+		expectRefusal(t, second(p.Attest(ctx, key)))
+
+		file, err := (&addresses.List{Revision: 6, Registrar: "registrar"}).Sign(addressKey, nil)
+		check(t, err)
+		for _, published := range [][]byte{file, nil} { // the second process has only what the first has stored
+			d.setFile(addresses.File, published)
+			if counted, err := p.Attest(ctx, key); counted != 1 || err != nil {
+				t.Fatalf("%d statements count: %v", counted, err)
+			}
+			p.restart()
+		}
+	})
+}
+
+func TestALookupThatIsRefusedAsOverloadedIsRepeatedOnce(t *testing.T) {
+	knownbug.Expect(t, "tries for one lookup")
+	run(t, func(t *testing.T, d *directory) {
+		p, sent := d.phone(), new(requests)
+		p.network = sent.over(time.Millisecond, func(string) error {
+			return &api.Error{Code: api.Overloaded, Message: "at capacity", RetryAfter: 100 * time.Millisecond}
+		})
+		if _, err := p.Lookup(ctx, []byte("alice")); !errors.As(err, new(*client.RefusedError)) {
+			t.Fatalf("got %v, want a refusal", err)
+		}
+		if sent.count() > 2 {
+			t.Errorf("%d tries for one lookup", sent.count())
+		}
+	})
+}
