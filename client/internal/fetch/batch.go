@@ -1,6 +1,9 @@
 package fetch
 
 import (
+	"context"
+	"errors"
+
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/kt"
 )
@@ -28,5 +31,28 @@ func Split(n int, reply *api.Reply, err error) ([]api.BatchResult, error) {
 	if err != nil || len(results) != n {
 		return nil, kt.ErrMalformed
 	}
+	for i, result := range results {
+		if result.Err != nil {
+			results[i].Err = credible(result.Err)
+		}
+	}
 	return results, nil
+}
+
+// credible turns a refusal into an outage if no replica sends its code. Anything on the way could have chosen
+// the code of a verdict that only the device may reach, such as an alarm or a conflict.
+func credible(refusal *api.Error) *api.Error {
+	if !refusal.Code.Temporary() && refusal.Code.Status() == api.Unavailable.Status() {
+		return api.Errorf(api.Unavailable, "a refusal with an unknown code")
+	}
+	return refusal
+}
+
+// carry hands a request to the app's transport.
+func (n *Network) carry(ctx context.Context, url string, request *api.Request) (*api.Reply, error) {
+	reply, err := n.options.Transport.RoundTrip(ctx, url, request)
+	if refusal, ok := errors.AsType[*api.Error](err); ok && credible(refusal) != refusal {
+		err = credible(refusal)
+	}
+	return reply, err
 }

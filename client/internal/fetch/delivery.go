@@ -553,7 +553,7 @@ func (d *Delivery) roundTrip(ctx context.Context, url string, request *api.Reque
 	case d.effort.bulk():
 		call = d.peers.BeginBulk(url)
 	}
-	reply, err := d.options.Transport.RoundTrip(ctx, url, request)
+	reply, err := d.carry(ctx, url, request)
 	if api.ReasonOf(err) == api.UnknownPath { // as when a retired log's address has been given away
 		err = api.Errorf(api.Unavailable, "the log is not at this address: %s", api.AsError(err).Message)
 	}

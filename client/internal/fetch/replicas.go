@@ -151,7 +151,7 @@ func (n *Network) Once(ctx context.Context, log *Log, order Order, request *api.
 	done := make(chan struct{})
 	n.options.Runtime.Go(func() {
 		defer close(done)
-		reply, err = n.options.Transport.RoundTrip(ctx, url, request)
+		reply, err = n.carry(ctx, url, request)
 	})
 	if ended := clock.Pause(ctx, n.options.Runtime, done, clock.Forever); ended != nil {
 		return nil, ended

@@ -113,14 +113,19 @@ func (q *lookup) judge(r *Round) error {
 	if shown.Moved() {
 		shown.Seen = s.Commitment
 	}
-	if !s.Absent && r.State.Trust.Recoverable { // any other app saves the space, and after a loss has to doubt every label
-		shown.Value, shown.Copy = sha256.Sum256(s.Value), s.keptPrint(r.State.Trust)
-	}
-	r.note(q.label, shown)
+	r.note(q.label, s.withValue(shown, r.State.Trust))
 	if !s.Absent && chain.IsReserved(q.label) {
 		return r.keepRecord(s)
 	}
 	return nil
+}
+
+// withValue adds the value to what a contact keeps. An app that follows no recovery saves the space, and after a loss has to doubt every label.
+func (s Sighting) withValue(shown state.Contact, trust *state.Trust) state.Contact {
+	if !s.Absent && trust.Recoverable {
+		shown.Value, shown.Copy = sha256.Sum256(s.Value), s.keptPrint(trust)
+	}
+	return shown
 }
 
 func (q *lookup) apply(_ *state.State, l *state.Log) {
@@ -154,17 +159,23 @@ func LookUpVersion(label []byte, version kt.Version, found *Sighting) Task {
 		if r.State.Accounts[string(label)] != nil { // a lookup token may be for the latest values only
 			r.claimToken(label)
 		}
-		r.ask(&versionSearch{exactly(label, version), found})
+		r.ask(&versionSearch{exactly(label, version), found, r.Log.Contacts[string(label)]})
 	})
 }
 
 type versionSearch struct {
 	search
-	into *Sighting
+	into  *Sighting
+	known state.Contact // as the round was planned
 }
 
+// judge also keeps a version that is later than any that the log has shown before, since a recovery could take it back.
 func (q *versionSearch) judge(r *Round) error {
-	r.note(q.label, state.Contact{Watch: q.found.Watch, Ticket: q.found.Ticket})
+	s, trust := q.found, r.State.Trust
+	r.note(q.label, state.Contact{Watch: s.Watch, Ticket: s.Ticket})
+	if trust.Recoverable && s.Versions() > q.known.Versions && !q.known.Moved() && s.Opened.Kind != chain.KindTombstone {
+		r.note(q.label, s.withValue(state.Contact{Versions: s.Versions()}, trust))
+	}
 	return nil
 }
 

@@ -206,10 +206,10 @@ func (c *Call) decide(s *State) Step {
 	return Step{Send, s.Latest.Next()}
 }
 
-// lookBack checks a base from a log that the label had left when the device joined. The base's value is the latest, but another
-// device may have written it again, so the call conflicts unless it can read that a tombstone follows it.
+// lookBack checks a base from a log that the label had left when the device joined. The base's value is the latest, but it
+// may have been written or erased again, so the call conflicts unless it can read that a tombstone follows it.
 func (c *Call) lookBack(s *State) (_ Step, ok bool) {
-	for at := c.base.Place; (c.base.Kind == Value || at.Log < 0) && at.Log < s.Joined.Value.Log; at = (Place{at.Log + 1, 1}) {
+	for at := c.base.Place; (c.base.Kind != Absent || at.Log < 0) && at.Log < s.Joined.Value.Log; at = (Place{at.Log + 1, 1}) {
 		switch next, seen := c.sight(at.Next()); {
 		case !seen && at.Log >= 0:
 			return Step{Read, at.Next()}, true

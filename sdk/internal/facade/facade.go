@@ -102,9 +102,9 @@ func kindOf(err error, code api.Code) string {
 	switch {
 	case errors.Is(err, client.ErrOutcomeUnknown):
 		return OutcomeUnknown
-	case code == api.Misbehaved:
+	case errors.As(err, new(*client.MisbehaviorError)):
 		return Misbehavior
-	case code == api.Conflict:
+	case errors.As(err, new(*client.ConflictError)):
 		return Conflict
 	case errors.As(err, new(*client.RevertedError)):
 		return Reverted

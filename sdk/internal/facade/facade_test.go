@@ -19,8 +19,8 @@ func TestEachErrorHasItsKind(t *testing.T) {
 	for err, want := range map[error]string{
 		lie: Misbehavior, refused: Refused, unknown: OutcomeUnknown, &client.ConflictError{}: Conflict,
 		client.ErrUnsupported: Unsupported, client.ErrState: State, client.ErrLocked: State, client.ErrErased: Rejected,
-		client.ErrNotSaved: State,
-		client.ErrPaused:   Paused, context.Canceled: Cancelled, errors.New("no route"): Refused, api.Errorf(api.Forbidden, "no"): Rejected,
+		client.ErrNotSaved: State, api.Errorf(api.Misbehaved, "unsigned"): Rejected, api.Errorf(api.Conflict, "unsigned"): Rejected,
+		client.ErrPaused: Paused, context.Canceled: Cancelled, errors.New("no route"): Refused, api.Errorf(api.Forbidden, "no"): Rejected,
 	} {
 		if got := Explain(fmt.Errorf("wrapped: %w", err)).Kind; got != want {
 			t.Errorf("%v is %q, want %q", err, got, want)
