@@ -53,27 +53,35 @@ func (v *Survivor) Adopt(head *epoch.Head) error {
 // the whole epoch, and it gives the log tree that root, each takes its head, which has no signature. Nothing is written.
 func Complete(copies []*Survivor, root kt.Hash) error {
 	for _, v := range copies {
-		t := v.store.tip.Load()
-		if t.settled() {
-			continue
-		}
-		head := &epoch.Head{Header: *t.last, States: slices.Clone(t.head.States), Root: root}
-		for _, other := range copies {
-			if other.store.Chain() == v.store.Chain() {
-				for _, c := range other.store.partitions {
-					head.States[c.partition] = c.state()
-				}
+		if head, _ := v.NextHead(copies); head != nil && head.Root == root {
+			if err := v.Adopt(head); err != nil {
+				return err
 			}
-		}
-		log := kt.ReadLogFrontier(v.Log(), t.head.Size())
-		if log.Append(entryOf(head)); log.Root() != root {
-			continue
-		}
-		if err := v.Adopt(head); err != nil {
-			return err
 		}
 	}
 	return nil
+}
+
+// NextHead returns the unsigned head of the epoch that a copy held when it stopped, or nil if it held none without a head.
+// A partition of which none of some copies has that epoch counts as unchanged, and whole is then false.
+func (v *Survivor) NextHead(copies []*Survivor) (head *epoch.Head, whole bool) {
+	t := v.store.tip.Load()
+	if t.settled() {
+		return nil, false
+	}
+	head = &epoch.Head{Header: *t.last, States: slices.Clone(t.head.States)}
+	held := make([]bool, len(head.States))
+	for _, other := range copies {
+		if other.store.Chain() == v.store.Chain() {
+			for _, c := range other.store.partitions {
+				head.States[c.partition], held[c.partition] = c.state(), true
+			}
+		}
+	}
+	log := kt.ReadLogFrontier(v.Log(), t.head.Size())
+	log.Append(entryOf(head))
+	head.Root = log.Root()
+	return head, !slices.Contains(held, false)
 }
 
 // Log returns the log tree. Check Err after using it.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
@@ -14,6 +15,9 @@ import (
 type beyond struct {
 	heads   kt.Size // how many follow the end
 	updates bool    // one of them, or a head on another branch, may have saved an update
+	// unheaded says that a copy holds a later epoch with updates, and that the witnesses cannot rule out that its head was signed.
+	unheaded bool
+	next     chain.End // that head, if the copies hold all of its epoch
 }
 
 // within reports whether a head leads to the end. Some copy must reach that.
@@ -35,7 +39,8 @@ func (r *Recovery) lookBeyond(ctx context.Context, s *source) beyond {
 	for _, v := range s.survivors {
 		weigh(protocol.Checkpoint{Size: v.Head().Size(), Root: v.Head().Root})
 	}
-	for _, state := range r.witnessed(ctx, s.log) {
+	states := r.witnessed(ctx, s.log)
+	for _, state := range states {
 		if state == nil {
 			continue
 		}
@@ -51,7 +56,48 @@ func (r *Recovery) lookBeyond(ctx context.Context, s *source) beyond {
 	if known, err := r.ErasureLog.LastHead(s.log, s.reaching().Log().Entry(s.end.Size.Last()).Timestamp); known > last || err != nil {
 		last, updates = max(last, known), true
 	}
-	return beyond{last - s.end.Size, updates}
+	b := beyond{heads: last - s.end.Size}
+	if !most(states, r.remembers(s)) {
+		b.unheaded, b.next = s.findUnheaded()
+	}
+	b.updates = updates || b.unheaded
+	return b
+}
+
+// most reports whether most of a log's witnesses have answered, and pass a test.
+func most(states []*protocol.WitnessState, passes func(*protocol.WitnessState) bool) bool {
+	passing := slices.DeleteFunc(slices.Clone(states), func(w *protocol.WitnessState) bool { return w == nil || !passes(w) })
+	return 2*len(passing) > len(states)
+}
+
+// isWarm reports whether a witness is sure to hold the last head that it reserved. One that has restarted since may have an old disk.
+// A trial cluster's folder is taken as it is.
+func (r *Recovery) isWarm(w *protocol.WitnessState) bool {
+	return w.Warm || r.Stopped != nil && w.Reserved.Size > 0
+}
+
+// remembers returns the test that a witness shows no sign of having been emptied, or restored to a time before a source's end.
+func (r *Recovery) remembers(s *source) func(*protocol.WitnessState) bool {
+	return func(w *protocol.WitnessState) bool { return r.isWarm(w) || w.Reserved.Size >= s.end.Size }
+}
+
+// findUnheaded looks for an epoch with updates that a copy had voted on when it stopped. A replica that is lost may have had its head,
+// and told a phone. No signature covers the epoch, so whoever could write to the copy may have forged it, and only the operator may choose it.
+func (s *source) findUnheaded() (found bool, next chain.End) {
+	var copies []*store.Survivor
+	for _, v := range s.survivors {
+		copies = append(copies, v.Survivor)
+	}
+	for _, v := range s.survivors {
+		head, whole := v.NextHead(copies)
+		if head == nil || head.Size() <= s.end.Size || head.Top().Root() == v.Head().Top().Root() {
+			continue
+		}
+		if found = true; whole && head.Size() > next.Size {
+			next = chain.End{Log: s.end.Log, Size: head.Size(), Root: head.Root}
+		}
+	}
+	return found, next
 }
 
 // idleUntil reports whether some copy shows that the log added no version between the end and a later head.
@@ -74,22 +120,29 @@ func (s *source) keepEnd(recorded chain.End) {
 }
 
 // checkLatest refuses an end that nobody has chosen, if the log may have saved updates after it.
-// A backup is older than its log, so unless a witness can say that nothing followed, the operator must name its head.
+// A backup is older than its log, so unless most witnesses can say that nothing followed, the operator must name its head.
 func (r *Recovery) checkLatest(ctx context.Context, s *source) error {
 	s.beyond = r.lookBeyond(ctx, s)
 	onlyBackups := !slices.ContainsFunc(s.survivors, func(v survivor) bool { return !v.backup })
-	switch {
-	case s.chosen || s.sealed():
-		return nil
-	case s.beyond.updates:
-	case onlyBackups && lackingMajority(s.log, r.witnessed(ctx, s.log)) != nil, onlyBackups && len(s.log.Witnesses) == 0:
-		return api.Errorf(api.Invalid, "the backup has log %q only up to head %d, and too few witnesses can say whether the log went on. "+
-			"Updates that were confirmed after that head would be lost. Give later copies with --copy. To give those updates up, say %s", s.log.Name, s.end.Size, r.describe(s.end))
-	default:
+	if s.chosen || s.sealed() {
 		return nil
 	}
-	return api.Errorf(api.Invalid, "the copies of log %q are whole only up to head %d, and a witness, a copy or this folder knows of a head that they lack (%d later heads are known). "+
-		"Updates that were confirmed there would be lost. Give later copies with --copy. To give those updates up, say %s", s.log.Name, s.end.Size, s.beyond.heads, r.describe(s.end))
+	const giveUp = "Updates that were confirmed %s would be lost. Give later copies with --copy. To give those updates up, say %s"
+	switch states := r.witnessed(ctx, s.log); {
+	case s.beyond.next.Size > 0:
+		return api.Errorf(api.Invalid, "the copies of log %q hold updates after head %d, and too few witnesses can say whether those were confirmed. "+
+			"To keep them, say %s. To give them up, say %s", s.log.Name, s.end.Size, r.describe(s.beyond.next), r.describe(s.end))
+	case s.beyond.updates:
+		return api.Errorf(api.Invalid, "the copies of log %q are whole only up to head %d, and a witness, a copy or this folder knows of a head that they lack (%d later heads are known). "+
+			giveUp, s.log.Name, s.end.Size, s.beyond.heads, "there", r.describe(s.end))
+	case onlyBackups && !most(states, r.isWarm):
+		return api.Errorf(api.Invalid, "the backup has log %q only up to head %d, and too few witnesses can say whether the log went on. "+
+			giveUp, s.log.Name, s.end.Size, "after that head", r.describe(s.end))
+	case !r.Unwitnessed && r.Stopped == nil && len(states) > 0 && lackingMajority(s.log, states) == nil && !most(states, r.remembers(s)):
+		return api.Errorf(api.Invalid, "the copies of log %q end at head %d, and too few witnesses can say whether the log went on, since some have empty or old disks. "+
+			giveUp, s.log.Name, s.end.Size, "after that head", r.describe(s.end))
+	}
+	return nil
 }
 
 // checkEarlierEnds stands in for checkLatest if an earlier release, which had no such check, has filled the target.

@@ -67,12 +67,5 @@ func (r *Recovery) isComplete(ctx context.Context, s *source) bool {
 	if s == nil || s.survivors[0].Head().Size() > s.end.Size || slices.ContainsFunc(s.holders, func(v survivor) bool { return v.backup }) {
 		return false
 	}
-	agreeing := 0
-	for _, state := range r.witnessed(ctx, s.log) {
-		// A witness that has restarted may have an old disk. A trial cluster's folder is taken as it is.
-		if state != nil && (state.Warm || r.Stopped != nil) && state.Reserved.Size > 0 && s.within(state.Latest()) {
-			agreeing++
-		}
-	}
-	return 2*agreeing > len(s.log.Witnesses)
+	return most(r.witnessed(ctx, s.log), func(w *protocol.WitnessState) bool { return r.isWarm(w) && s.within(w.Latest()) })
 }

@@ -320,12 +320,9 @@ func TestARecoveryKeepsTheLastConfirmedEpoch(t *testing.T) {
 	job.Copies["old"] = []recovery.Copy{copyIn(last, "old-a-1"), copyIn(last, "old-a-2")}
 	blind := *job
 	blind.Net = reaching{job.Net, layout.Names(r.nodesOf("new"))}
-	signed, err := blind.Preview(ctx, true)
-	r.need(err)
+	refusal := second(blind.Preview(ctx, true))
 	end := r.recover(job).Ends[0]
-	if end.Size != signed[0].Size+1 {
-		t.Errorf("the log ends at size %d, and the copies' last head has size %d", end.Size, signed[0].Size)
-	}
+	r.failsWith(refusal, fmt.Sprintf("To keep them, say --head old=%d:%x. To give them up, say --head old=%d:", end.Size, end.Root, end.Size-1))
 	r.expect("alice", "second")
 
 	// The witnesses have gone by the next recovery, and the notice vouches for the epoch.

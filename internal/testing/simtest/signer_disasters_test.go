@@ -70,7 +70,11 @@ func TestARecoveryFromALostKeyServiceKeepsEverySavedUpdate(t *testing.T) {
 				}
 				r.loseKeyService("old")
 				r.Sleep(20 * time.Second)
-				r.recover(r.job("new", r.kill("old")))
+				job := r.job("new", r.kill("old"))
+				if keepingUnheaded(job) && witnesses > 0 {
+					t.Error("the witnesses know the last head, and yet the operator is asked")
+				}
+				r.recover(job)
 				r.expect("alice", "saved")
 				r.expect("bob", "saved")
 				if changes := r.told(phone); slices.ContainsFunc(changes, func(c client.Change) bool { return len(c.Label) > 0 }) {
