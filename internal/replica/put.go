@@ -290,7 +290,7 @@ func (p put) mark(s *labelAtHead) *write.Draft {
 		return nil
 	case s.frozen || s.head.Final:
 	case p.intent == protocol.Doubt && s.Count() == 1 && bytes.Equal(value, p.value):
-		if marked.Versions = epoch.Doubted; had.PhoneMayHaveWritten(0) {
+		if marked.Versions = epoch.Doubted; written || had.PhoneMayHaveWritten(0) {
 			marked.Versions = epoch.WrittenAndDoubted
 		}
 	case p.intent == protocol.Distrust && !had.IsZero() && since == s.Position(0).Size() &&

@@ -110,7 +110,7 @@ func (r *Recovery) checkCopiesAgain(ctx context.Context, p *plan, filled *progre
 // checkListed refuses a new copy that shows a value to be out of date, since the target's list of those is written once.
 func (r *Recovery) checkListed(ctx context.Context, s *source, listed []string) error {
 	unlisted := false
-	err := r.scanBeyond(ctx, s, func(v survivor) bool { return !slices.Contains(listed, v.tip()) }, func([]byte, kt.Version, []byte) { unlisted = true })
+	err := r.scanBeyond(ctx, s, func(v survivor) bool { return !slices.Contains(listed, v.tip()) }, func([]byte, kt.Version, []byte, bool) { unlisted = true })
 	if unlisted {
 		return api.Errorf(api.Invalid, "a copy of log %q that the fill was not given has later values. To have contacts warned of what they replaced, "+
 			"recover to a log after %q. To give that up, leave the copy out", s.log.Name, r.Target.Name)
@@ -125,7 +125,7 @@ func (r *Recovery) checkNothingLater(ctx context.Context, s *source, end chain.E
 	}
 	latest, lost := s.end, false
 	if s.end = end; err == nil && latest != end && latest.Size >= end.Size {
-		err = r.scanBeyond(ctx, s, everyCopy, func([]byte, kt.Version, []byte) { lost = true })
+		err = r.scanBeyond(ctx, s, everyCopy, func([]byte, kt.Version, []byte, bool) { lost = true })
 	}
 	if lost {
 		return api.Errorf(api.Invalid, "log %q has been filled, but the copies of %q now reach head %d:%x. To keep what they add, recover to a log after it. "+

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"runtime"
 	"slices"
 	"sort"
@@ -22,6 +21,12 @@ import (
 // A copy that goes past the chosen head, or lies on another branch, shows which labels the recovery takes back.
 // The target lists their copies, so that even a contact who never saw the lost value is warned.
 
+// replacements has the labels whose values are known to have been replaced. Each is true unless a row is known to hold the lost value.
+// A phone may then have revoked the very value that is copied, so an account service must not publish that again unasked.
+type replacements map[string]bool
+
+func (r replacements) add(label string, byPhone bool) { r[label] = r[label] || byPhone }
+
 // findSuperseded leaves out a log whose key was stolen, since the thief can have written anything after its end.
 func (r *Recovery) findSuperseded(ctx context.Context, p *plan) error {
 	var arrivals []arrival // in the sources so far
@@ -29,14 +34,14 @@ func (r *Recovery) findSuperseded(ctx context.Context, p *plan) error {
 		if s.stolen = r.Stolen || p.past.saysStolen(s.end.Log); s.stolen {
 			continue
 		}
-		s.superseded = map[string]bool{}
+		s.superseded = replacements{}
 		err := s.compareArrivals(arrivals)
 		if err == nil {
-			err = r.scanBeyond(ctx, s, everyCopy, func(label []byte, version kt.Version, value []byte) {
+			err = r.scanBeyond(ctx, s, everyCopy, func(label []byte, version kt.Version, value []byte, byPhone bool) {
 				if version > 0 || s.log.Predecessor == "" {
-					s.superseded[string(label)] = true
+					s.superseded.add(string(label), byPhone)
 				} else if value != nil && i+1 < len(p.sources) {
-					arrivals = append(arrivals, arrival{fingerprint(label), fingerprint(value)})
+					arrivals = append(arrivals, arrival{fingerprint(label), fingerprint(value), byPhone})
 				}
 			})
 		}
@@ -49,7 +54,10 @@ func (r *Recovery) findSuperseded(ctx context.Context, p *plan) error {
 
 // arrival is a first version that a later log took after its end. It is a copy or a sign-up, and so replaces only another value in a log before.
 // A whole move may have come after the end, so it is kept as fingerprints.
-type arrival struct{ label, value uint64 }
+type arrival struct {
+	label, value uint64
+	byPhone      bool
+}
 
 // compareArrivals notes the labels that went on to a later log with another value than they end with here.
 func (s *source) compareArrivals(arrivals []arrival) error {
@@ -61,10 +69,10 @@ func (s *source) compareArrivals(arrivals []arrival) error {
 	return s.eachUser(func(_ survivor, label []byte, record *store.Record) {
 		last, _ := lastBeforeTombstone(record)
 		_, value, _ := record.Value(last)
-		own := arrival{fingerprint(label), fingerprint(value)}
+		own := arrival{label: fingerprint(label), value: fingerprint(value)}
 		for i, _ := slices.BinarySearchFunc(arrivals, own, byLabel); i < len(arrivals) && arrivals[i].label == own.label; i++ {
-			if arrivals[i] != own {
-				s.superseded[string(label)] = true
+			if arrivals[i].value != own.value {
+				s.superseded.add(string(label), arrivals[i].byPhone)
 			}
 		}
 	})
@@ -72,8 +80,9 @@ func (s *source) compareArrivals(arrivals []arrival) error {
 
 func everyCopy(survivor) bool { return true }
 
-// scanBeyond shows visit each user's label whose last value in some copy is from an entry that the end lacks.
-func (r *Recovery) scanBeyond(ctx context.Context, s *source, among func(survivor) bool, visit func(label []byte, version kt.Version, value []byte)) error {
+// scanBeyond shows visit each user's label whose last value in some copy is from an entry that the end lacks,
+// and whether a phone may have written that value.
+func (r *Recovery) scanBeyond(ctx context.Context, s *source, among func(survivor) bool, visit func(label []byte, version kt.Version, value []byte, byPhone bool)) error {
 	var mu sync.Mutex
 	for _, v := range s.survivors {
 		shared := s.shared(v)
@@ -86,7 +95,7 @@ func (r *Recovery) scanBeyond(ctx context.Context, s *source, among func(survivo
 					_, value, _ := record.Value(last)
 					mu.Lock()
 					defer mu.Unlock()
-					visit(label, last, value)
+					visit(label, last, value, v.PublishedAtHead(record).PhoneMayHaveWritten(last))
 				}
 			})
 			return cmp.Or(err, v.Err(), ctx.Err())
@@ -127,17 +136,24 @@ func (r *Recovery) listDoubts(ctx context.Context, plan *plan, p *progress) erro
 		return err
 	}
 	var doubted []protocol.Item
-	superseded := map[string]bool{} // in a source or in those after it
+	superseded := replacements{} // in a source or in those after it
 	for _, s := range plan.sources {
-		maps.Copy(superseded, s.superseded)
+		for label, byPhone := range s.superseded {
+			superseded.add(label, byPhone)
+		}
 		items, err := s.collect(len(superseded)+len(s.doubts) > 0, func(v survivor, label []byte, record *store.Record) []byte {
-			if !superseded[string(label)] && !s.doubted(record) {
+			if _, replaced := superseded[string(label)]; !replaced && !s.doubted(record) {
 				return nil
 			}
 			return r.lastValue(s, v, label, record)
 		})
 		if err != nil {
 			return err
+		}
+		for i := range items {
+			if superseded[string(items[i].Label)] {
+				items[i].Published.Versions = epoch.WrittenSince
+			}
 		}
 		untrusted, err := r.findUntrusted(ctx, plan, s, p)
 		if err != nil {

@@ -75,9 +75,9 @@ type source struct {
 
 	coveredCopies map[string]bool // the labels whose first version is a mover's copy of a value that an erasure covers
 
-	losesRows  bool            // the recovery may lose entries, of this log or another
-	stolen     bool            // its key may have been, so nothing after its end is trusted
-	superseded map[string]bool // the labels that it is known to have written after its end, or to have sent on with another value
+	losesRows  bool         // the recovery may lose entries, of this log or another
+	stolen     bool         // its key may have been, so nothing after its end is trusted
+	superseded replacements // the labels that it is known to have written after its end, or to have sent on with another value
 
 	void   bool    // a fill that the operator has overruled wrote to it
 	before *source // if so, its predecessor

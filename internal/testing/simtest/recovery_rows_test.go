@@ -132,3 +132,31 @@ func TestNoRowIsTakenOnTheWordOfABackupsRevision(t *testing.T) {
 		})
 	}
 }
+
+// An account service resolves a conflict of the kind "recovered" unasked, which would publish the revoked key again.
+func TestARowIsInConflictWithAPhonesWriteThatARecoveryTookBack(t *testing.T) {
+	for _, when := range []string{"with no move", "before the move", "after the move"} {
+		t.Run(when, func(t *testing.T) {
+			r := startRescue(t, 1)
+			r.expectRows("alice revoked 1 = saved old:0", "bob A 1 = saved old:0")
+			inOld, inNew := r.backUp("old"), r.backUp("new")
+			home := "old"
+			if when == "after the move" {
+				r.moveAll("old")
+				home = "new"
+			}
+			r.set("alice", "her phone's")
+			if r.expectRows("bob B 2 = saved " + home + ":1"); when == "before the move" {
+				r.moveAll("old")
+			}
+			lastOfOld := inOld
+			if when == "with no move" {
+				lastOfOld = r.backUp("old")
+			}
+			r.stop("old")
+			r.recover(trusting(trusting(r.job(r.addLog(), lastOfOld, r.kill("new")), inOld), inNew))
+			r.expectFlagged("alice", true)
+			r.expectRows("alice revoked 1 = conflict written third:0", "bob B 2 = conflict recovered third:0")
+		})
+	}
+}
