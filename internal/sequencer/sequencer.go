@@ -111,6 +111,9 @@ func (s *sequencer) handle() {
 		return asLeader(ctx, s, (*leader).lease, &protocol.Renewal{Leaseholders: q.From(caller)})
 	})
 	protocol.AwaitsSeat.HandleFrom(s.env.Mux, s.awaitsSeat)
+	protocol.CountedWitnesses.Handle(s.env.Mux, func(context.Context, *rpc.None) (*[]string, error) {
+		return new(layout.Names(s.env.Log().Witnesses)), nil
+	})
 	witnessReachCall.Handle(s.env.Mux, s.serveWitnessReach)
 	relayCall.Handle(s.env.Mux, s.askWitness)
 	fitnessCall.Handle(s.env.Mux, s.serveFitness)

@@ -59,8 +59,10 @@ func (w *witness) setClosure(ctx context.Context, closure *protocol.Closure) (*p
 		}
 		return held
 	})
-	if err == nil && *closure == protocol.Open && state.Closure != protocol.Open {
+	if err != nil {
+		return nil, err
+	} else if *closure == protocol.Open && state.Closure != protocol.Open {
 		return nil, api.Errorf(api.Forbidden, "a recovery's notice has ended log %q for good", w.env.Self.Log)
 	}
-	return state, err
+	return w.withLists(*state), nil
 }

@@ -43,6 +43,7 @@ type witness struct {
 	saving  *host.Slots                           // one, so that each change sees the one before
 	seen    atomic.Pointer[protocol.WitnessState] // only ever what is on disk
 	changed host.Signal                           // fires when seen does
+	lists   atomic.Pointer[map[string][]string]   // see learnLists
 
 	broken  chan struct{} // closed once a save has failed
 	failure error         // that save's, guarded by saving
@@ -62,7 +63,7 @@ func Run(ctx context.Context, env *role.Env) error {
 	protocol.SetClosure.Handle(env.Mux, w.setClosure)
 	w.observe()
 	keepErasures := func(ctx context.Context) error { return erasures.Keep(ctx, env, nil) }
-	if err := host.All(ctx, env.Host, w.join, w.follow, w.report, w.watchDisk, keepErasures); ctx.Err() == nil {
+	if err := host.All(ctx, env.Host, w.join, w.follow, w.report, w.learnLists, w.watchDisk, keepErasures); ctx.Err() == nil {
 		return err
 	}
 	return nil

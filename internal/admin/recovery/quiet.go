@@ -26,6 +26,7 @@ import (
 
 // closedSince is a time after which no head of a log was reserved or is dated, or zero if none is known.
 // The operator's folder keeps one for each target and abandoned log. Losing it only starts the wait again.
+// The first format had another name and is never read, since its writer did not ask which witnesses the sequencers count.
 type closedSince kt.Timestamp
 
 // Code implements wire.Message.
@@ -33,7 +34,7 @@ func (t *closedSince) Code(c *wire.Codec) { wire.Uint(c, t) }
 
 func (r *Recovery) closedFile(log *layout.Log) durable.File {
 	id := log.ID()
-	return progressFile(r.Target, fmt.Sprintf("closed-%x", id[:8]), "keyferry recovery closure 1\n")
+	return progressFile(r.Target, fmt.Sprintf("stopped-%x", id[:8]), "keyferry recovery closure 2\n")
 }
 
 func (r *Recovery) loadClosedSince(log *layout.Log) (since closedSince, _ error) {
@@ -73,18 +74,23 @@ func (r *Recovery) closeLog(ctx context.Context, log *layout.Log) ([]*protocol.W
 // stopsSigning reports whether most of a log's witnesses hold it closed, and can date the last head that they reserved.
 // One that has reserved none since it started shows nothing: the log may sign without witnesses, or have dated its heads far ahead.
 // The same must hold of each former list, since a log that is cut off may have had none of the revisions since.
+// The folder may not know every such list, so it must also hold of the one that each sequencer last told those witnesses.
 func stopsSigning(log *layout.Log, states []*protocol.WitnessState) bool {
 	var closed []string
+	lists, told := append(slices.Clip(log.FormerWitnesses), layout.Names(log.Witnesses)), map[string]bool{}
 	for i, state := range states {
 		if state != nil && state.Closure != protocol.Open && state.Dated > 0 {
 			closed = append(closed, log.Witnesses[i].Name)
+			for sequencer, list := range state.Counted {
+				lists, told[sequencer] = append(lists, list), true
+			}
 		}
 	}
 	maySign := func(list []string) bool {
 		open := slices.DeleteFunc(slices.Clone(list), func(name string) bool { return slices.Contains(closed, name) })
 		return 2*len(open) >= len(list)
 	}
-	return !maySign(layout.Names(log.Witnesses)) && !slices.ContainsFunc(log.FormerWitnesses, maySign)
+	return !slices.ContainsFunc(lists, maySign) && !slices.ContainsFunc(log.Sequencers, func(n *layout.Node) bool { return !told[n.Name] })
 }
 
 // readClocks returns the operator's time and that of the target's latest head, in order.

@@ -124,13 +124,21 @@ func TestNoWaitEndsALogThatSignsWithoutWitnesses(t *testing.T) {
 // Two of five witnesses have left the operator's cluster file, and the log has yet to get that revision.
 // The operator reaches two of the three that are left, and the log signs on with the other three of its five.
 func TestNoWaitEndsALogThatSignsWithItsFormerWitnesses(t *testing.T) {
+	t.Run("that the folder lists", func(t *testing.T) { waitForALogWithFormerWitnesses(t, true) })
+	t.Run("that release 0.6.1 did not list", func(t *testing.T) { waitForALogWithFormerWitnesses(t, false) })
+}
+
+func waitForALogWithFormerWitnesses(t *testing.T, listed bool) {
 	s := lean
 	s.witnesses, s.maxBehind = 5, 2*time.Minute
 	r := startRescueOf(t, 1, s)
 	r.set("alice", "replaced")
 	old := *r.Layout.Log("old")
 	reached := old.Witnesses[:2]
-	old.Witnesses, old.FormerWitnesses = old.Witnesses[:3], [][]string{layout.Names(old.Witnesses)}
+	if listed {
+		old.FormerWitnesses = [][]string{layout.Names(old.Witnesses)}
+	}
+	old.Witnesses = old.Witnesses[:3]
 	r.Net.Partition(r.keepersOf("old"), r.machines(reached))
 	last := r.backUp("old")
 	last.running = false

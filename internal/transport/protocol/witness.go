@@ -19,6 +19,9 @@ var Reserve = rpc.Method[Reservation, WitnessState]{Name: "reserve", Callers: []
 // AwaitsSeat asks any sequencer whether the calling witness, in one incarnation, has yet to count towards the log's heads.
 var AwaitsSeat = rpc.Method[uint64, bool]{Name: "awaits-seat", Callers: []layout.Role{layout.Witness}}
 
+// CountedWitnesses asks any sequencer for the names of the witnesses of which it needs a majority.
+var CountedWitnesses = rpc.Method[rpc.None, []string]{Name: "counted-witnesses", Callers: []layout.Role{layout.Witness}}
+
 // SetClosure closes a dead log at one of its witnesses, or opens it again. It returns once that is on disk.
 var SetClosure = rpc.Method[Closure, WitnessState]{Name: "set-closure"}
 
@@ -68,6 +71,9 @@ type WitnessState struct {
 	// ClosureStamp is drawn each time that this incarnation is told to close the log, and is zero while the log is open.
 	// It lets the sequencers tell a new closure from an earlier one whose cancellation the witness missed.
 	ClosureStamp uint64 `json:"closure_stamp,omitempty"`
+	// Counted has, by sequencer, the last answer to CountedWitnesses that this incarnation got. Only SetClosure returns it.
+	// A sequencer that is missing may count any witnesses. A witness of 0.7.0 sends none.
+	Counted map[string][]string `json:"counted,omitempty"`
 }
 
 // Latest returns the checkpoint that the next reservation must extend. A signed head takes the place of a
