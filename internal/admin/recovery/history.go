@@ -11,6 +11,8 @@ import (
 	"slices"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/archive"
 	"keyferry.example/keyferry/kt/chain"
@@ -146,4 +148,47 @@ func (r *Recovery) published() (notices []*chain.Notice, _ error) {
 		notices = append(notices, n)
 	}
 	return notices, nil
+}
+
+// weighUnseen covers a recovery that was made from another folder, whose heads neither this folder nor a copy shows.
+// The erasure log and the witnesses say that there was one. A thief can write to the erasure log, so it only makes the command ask.
+func (r *Recovery) weighUnseen(ctx context.Context, p *plan) error {
+	const remedy = "Put the published archive, with its notice, in %s, or run this from the folder that made that recovery. Only if its notice cannot be had, name the same head with --head %s=SIZE:ROOT"
+	for _, log := range r.earlier() {
+		b, found, err := r.basisOf(log, true)
+		if err != nil {
+			return err
+		} else if !found || p.past.knowsFill(log) || r.hasNoted(log, func(b Basis) bool { return b.Reopened != "" }) {
+			continue
+		}
+		unseen := &chain.Notice{Stolen: r.hasNoted(log, func(b Basis) bool { return b.Stolen })}
+		for _, s := range p.sources {
+			forGood := func(w *protocol.WitnessState) bool { return w != nil && w.Closure == protocol.ClosedForGood }
+			if !slices.Contains(b.Abandoned, s.log.Name) {
+				continue
+			}
+			recorded := b.Recorded > 0 || slices.ContainsFunc(r.witnessed(ctx, s.log), forGood)
+			if _, chosen := r.Heads[s.log.Name]; !chosen && unseen.Stolen {
+				return api.Errorf(api.Invalid, "a recovery to %q has ended log %q at a head from before a theft, and this folder lacks that head. "+remedy, log.Name, s.log.Name, r.Archive, s.log.Name)
+			} else if !chosen && recorded {
+				return api.Errorf(api.Invalid, "a recovery to %q has ended log %q by a notice that this folder lacks. "+remedy, log.Name, s.log.Name, r.Archive, s.log.Name)
+			}
+			unseen.Ends, p.notice.Diverged = append(unseen.Ends, s.end), p.notice.Diverged || recorded // phones may have been told another head
+		}
+		p.past.attempts = append(p.past.attempts, attempt{log.Name, unseen})
+	}
+	return nil
+}
+
+// hasNoted reports whether one of the erasure log's notes about the fill of a log passes a test.
+func (r *Recovery) hasNoted(log *layout.Log, passes func(Basis) bool) bool {
+	return slices.ContainsFunc(r.ErasureLog.Bases(), func(b Basis) bool { return b.ID == log.ID() && passes(b) })
+}
+
+// knowsFill reports whether the history has the heads from which a log was filled, or a later notice that stands for them.
+func (h *history) knowsFill(log *layout.Log) bool {
+	return slices.ContainsFunc(h.attempts, func(a attempt) bool { return a.target == log.Name }) || slices.ContainsFunc(h.notices, func(n *chain.Notice) bool {
+		_, left := n.End(log.ID())
+		return left || successorOf(n) == log.ID()
+	})
 }

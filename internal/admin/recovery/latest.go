@@ -147,7 +147,7 @@ func (r *Recovery) checkLatest(ctx context.Context, s *source) error {
 
 // checkEarlierEnds stands in for checkLatest if an earlier release, which had no such check, has filled the target.
 func (r *Recovery) checkEarlierEnds(ctx context.Context, p *plan, filled *progress) error {
-	if slices.ContainsFunc(r.ErasureLog.Bases(), func(b Basis) bool { return b.ID == r.Target.ID() && b.EndsChecked }) {
+	if r.hasNoted(r.Target, func(b Basis) bool { return b.EndsChecked }) {
 		return nil
 	}
 	for _, log := range r.among(p.abandoned) {
@@ -171,7 +171,7 @@ func (r *Recovery) checkEarlierEnds(ctx context.Context, p *plan, filled *progre
 // checkStillLossless refuses to go on with a fill that took itself to lose nothing, once a log has signed a later head. Its copies
 // take rows with no conflict, and that head may hold a revision or an erasure which would have refused one.
 func (r *Recovery) checkStillLossless(ctx context.Context, p *plan) error {
-	if !slices.ContainsFunc(r.ErasureLog.Bases(), func(b Basis) bool { return b.ID == r.Target.ID() && b.Lossless }) {
+	if !r.hasNoted(r.Target, func(b Basis) bool { return b.Lossless }) {
 		return nil
 	}
 	for _, log := range r.among(p.abandoned) {

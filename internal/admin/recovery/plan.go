@@ -50,7 +50,7 @@ func (p *plan) source(log string) *source {
 func (r *Recovery) plan(ctx context.Context, filling *chain.Notice, running bool) (*plan, error) {
 	p := &plan{filling: filling, running: running, notice: &chain.Notice{Stolen: r.Stolen, Successor: operator.AsSuccessor(r.Target)}}
 	for _, step := range []func(context.Context, *plan) error{
-		r.recall, r.findEnds, r.endStrangers, r.weighAttempts, r.checkFits, r.searchOtherLogs, r.traceCopies, r.remakeErasures,
+		r.recall, r.findEnds, r.endStrangers, r.weighUnseen, r.weighAttempts, r.checkFits, r.searchOtherLogs, r.traceCopies, r.remakeErasures,
 		r.checkAccounts, r.checkSpared, r.checkErasureLog, r.findSuperseded,
 	} {
 		if err := step(ctx, p); err != nil {

@@ -257,7 +257,7 @@ func (r *Recovery) commitTo(ctx context.Context, heads []byte, p *progress) erro
 func (r *Recovery) begunAsTheft(p *plan, recorded *chain.Notice) bool {
 	var inherited chain.Notice
 	p.past.bequeath(&inherited)
-	return recorded.Stolen && !inherited.Stolen || slices.ContainsFunc(r.ErasureLog.Bases(), func(b Basis) bool { return b.ID == r.Target.ID() && b.Stolen })
+	return recorded.Stolen && !inherited.Stolen || r.hasNoted(r.Target, func(b Basis) bool { return b.Stolen })
 }
 
 func (r *Recovery) errOtherHeads(ends []chain.End, stolen bool) error {

@@ -84,7 +84,7 @@ func lackingMajority(log *layout.Log, states []*protocol.WitnessState) (names []
 // needWitnesses fails unless most witnesses of each abandoned log answer. The operator may waive that, or say that the log is lost.
 // Once the target is full, the waiver under which it was filled still holds.
 func (r *Recovery) needWitnesses(ctx context.Context, p *plan, ask func(context.Context, *layout.Log) ([]*protocol.WitnessState, error)) error {
-	waived := r.Unwitnessed || p.heads == nil && slices.ContainsFunc(r.ErasureLog.Bases(), func(b Basis) bool { return b.ID == r.Target.ID() && b.Unwitnessed })
+	waived := r.Unwitnessed || p.heads == nil && r.hasNoted(r.Target, func(b Basis) bool { return b.Unwitnessed })
 	for _, log := range r.among(p.abandoned) {
 		states, err := ask(ctx, log)
 		if err != nil {
