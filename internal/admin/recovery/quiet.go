@@ -26,7 +26,7 @@ import (
 
 // closedSince is a time after which no head of a log was reserved or is dated, or zero if none is known.
 // The operator's folder keeps one for each target and abandoned log. Losing it only starts the wait again.
-// The first format had another name and is never read, since its writer did not ask which witnesses the sequencers count.
+// Release 0.7.0 kept it under another name, which is never read, since that release did not ask which witnesses the sequencers count.
 type closedSince kt.Timestamp
 
 // Code implements wire.Message.
@@ -34,7 +34,7 @@ func (t *closedSince) Code(c *wire.Codec) { wire.Uint(c, t) }
 
 func (r *Recovery) closedFile(log *layout.Log) durable.File {
 	id := log.ID()
-	return progressFile(r.Target, fmt.Sprintf("stopped-%x", id[:8]), "keyferry recovery closure 2\n")
+	return progressFile(r.Target, fmt.Sprintf("stopped-%x", id[:8]), "keyferry recovery closure 1\n")
 }
 
 func (r *Recovery) loadClosedSince(log *layout.Log) (since closedSince, _ error) {
