@@ -3,7 +3,7 @@ package host
 // Tether returns a Disk that works only while check passes. It checks before it opens, lists or changes anything.
 // It also checks after each Sync, so nothing counts as saved in a folder that the next start would not find.
 // Files that are open can still be read.
-func Tether(disk Disk, check func() error) Disk { return tethered{disk, check} }
+func Tether(disk Disk, check func() error) Disk { return &tethered{disk, check} }
 
 type tethered struct {
 	Disk
@@ -21,7 +21,7 @@ func (check tether) before(change func() error) error {
 
 func (check tether) after(sync func() error) error { return tether(sync).before(check) }
 
-func (d tethered) open(open func(string) (File, error), name string) (File, error) {
+func (d *tethered) open(open func(string) (File, error), name string) (File, error) {
 	if err := d.check(); err != nil {
 		return nil, err
 	}
@@ -32,19 +32,19 @@ func (d tethered) open(open func(string) (File, error), name string) (File, erro
 	return &tetheredFile{file, d.check}, nil
 }
 
-func (d tethered) Open(name string) (File, error)   { return d.open(d.Disk.Open, name) }
-func (d tethered) Create(name string) (File, error) { return d.open(d.Disk.Create, name) }
-func (d tethered) Sync() error                      { return d.check.after(d.Disk.Sync) }
+func (d *tethered) Open(name string) (File, error)   { return d.open(d.Disk.Open, name) }
+func (d *tethered) Create(name string) (File, error) { return d.open(d.Disk.Create, name) }
+func (d *tethered) Sync() error                      { return d.check.after(d.Disk.Sync) }
 
-func (d tethered) Rename(from, to string) error {
+func (d *tethered) Rename(from, to string) error {
 	return d.check.before(func() error { return d.Disk.Rename(from, to) })
 }
 
-func (d tethered) Remove(name string) error {
+func (d *tethered) Remove(name string) error {
 	return d.check.before(func() error { return d.Disk.Remove(name) })
 }
 
-func (d tethered) List() ([]string, error) {
+func (d *tethered) List() ([]string, error) {
 	if err := d.check(); err != nil {
 		return nil, err
 	}

@@ -32,6 +32,7 @@ type Machine struct {
 	program  Program
 	process  *process
 	original *Machine      // that it is a clone of, or nil
+	covered  *Disk         // on which the process has files open, although Disk is now mounted over it
 	booted   time.Duration // how long before the world began
 	paused   bool
 	dark     bool // without power, so it does not even refuse calls
@@ -107,6 +108,10 @@ func (m *Machine) Kill() {
 	}
 	m.process.dead, m.paused = true, false
 	m.Disk.remount()
+	if m.covered != nil {
+		m.covered.remount()
+		m.covered = nil
+	}
 	m.world.dying = append(m.world.dying, m.process)
 	for _, c := range m.process.serving {
 		c.refuse(m)

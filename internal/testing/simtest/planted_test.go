@@ -42,10 +42,17 @@ var symptoms = map[string]*regexp.Regexp{
 
 	"stale-trail": wrongPath,
 
+	"folder-followed-by-its-path": mixedVolumes,
+	"donors-word-is-taken":        lastCopyGone,
+
 	"late-copy-replaces-an-update": revivedValue,
 }
 
 var revivedValue = regexp.MustCompile(`holds .*, which was refused, never sent or applied twice`)
+
+var mixedVolumes = regexp.MustCompile(`wrote to a volume that it did not start on`)
+
+var lastCopyGone = regexp.MustCompile(`discarded the last sound copy`)
 
 var wrongPath = regexp.MustCompile(`has a cached path at entry \d+ that differs.*`)
 
@@ -58,7 +65,7 @@ var unbackedVote = regexp.MustCompile(`has voted on epoch \d+, and says|the lend
 var lateRow = regexp.MustCompile(`a late row became current.*`)
 
 func TestPlantedBugsAreCaught(t *testing.T) {
-	for _, bug := range slices.Concat(planted.Bugs, planted.Publishing, planted.Borrowing, planted.Clearing, planted.Signing, planted.Caching, planted.Hurrying) {
+	for _, bug := range slices.Concat(planted.Bugs, planted.Publishing, planted.Borrowing, planted.Clearing, planted.Signing, planted.Caching, planted.Discarding, planted.Hurrying) {
 		t.Run(bug.Name, func(t *testing.T) {
 			overlay, err := bug.Overlay("../../..", t.TempDir())
 			if err != nil {
@@ -76,6 +83,10 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				run = "^Test(ThawedSeeds|AMoveWaitsFor.*|FormerVoters.*)$"
 			case revivedValue:
 				run = "^TestHurriedLabelSeeds$"
+			case mixedVolumes:
+				run = "^TestMountSeeds$"
+			case lastCopyGone:
+				run = "^TestLastCopySeeds$"
 			case wrongPath:
 				run = "^TestTrailSeeds$"
 			case badSignature:

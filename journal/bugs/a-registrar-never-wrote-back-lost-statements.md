@@ -1,0 +1,13 @@
+# A running registrar never wrote back lost statements
+
+Found by a tester of 0.7.0, a model, as fringe/02.
+
+**How it showed.** After a recovery from a backup, a receipt counted statements that no log held. On a new disk the registrar counted none.
+
+**Cause.** A cohort's journal and the logs exchanged their statements only when its batcher was made, which is once for each process.
+
+**Fix.** They do so once in each era, which ends when a log leaves the cluster file. The batcher first finishes its writes and starts none, so the journal keeps the logs' order.
+
+**Test.** `TestARunningRegistrarWritesBackWhatARecoveryLost`, which found 1 of 4 statements without the fix.
+
+**Cost.** When a log leaves, the registrar reads the statements of unfinished cohorts again, as at a start, and phones' statements wait for that.
