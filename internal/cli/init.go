@@ -55,7 +55,7 @@ A retired log's archive must also verify at the URL where phones read it.`,
 	cmd.Flags().BoolVar(&trial, "trial", false, "allow a log with no witnesses, which a restore from a backup could fork")
 	cmd.Flags().StringVar(&o.ArchiveAt, "archive-at", "", "another URL or `folder` of the published archive, if this machine cannot reach the one that phones use")
 	cmd.Flags().StringVar(&o.SignerAt, "signer-at", "", "the `socket` of a new log's signer on this machine, if the cluster file has another")
-	cmd.Flags().StringArrayVar(&o.Lost, "lost", nil, "confirm that the data of this sealed or unused `log` is lost, so that the cluster file may drop it although it has not retired")
+	cmd.Flags().StringArrayVar(&o.Lost, "lost", nil, "confirm that the data of this sealed or unused `log` is lost, so that the cluster file may drop it although it has not retired; the newest log records the loss of a sealed one for good")
 	return a.describedDirFlag(cmd, "the operator's `folder`, to be made or brought up to date")
 }
 

@@ -19,7 +19,7 @@ import (
 	"keyferry.example/keyferry/kt/receipt"
 )
 
-func (a *app) receiptDir(log string) string { return filepath.Join(a.dir, "receipts", log) }
+func (a *app) receiptDir(log string) string { return deploy.ReceiptFolder(a.dir, log) }
 
 func (a *app) receiptCommand() *cobra.Command {
 	record := a.retiring(a.currentFolder(deploy.MostSequencers), &cobra.Command{
@@ -29,8 +29,9 @@ func (a *app) receiptCommand() *cobra.Command {
 It is refused while a cohort is neither finished nor excepted. A log has one receipt, so running
 this again only writes the folder anew.
 
-Outside a trial cluster it is also refused within the log's window after its seal, and while under 90%
-of the enrolled devices have closed the log. --override lifts both, and the receipt then says so for good.`,
+Outside a trial cluster, which ` + "`keyferry up`" + ` made, it is also refused within the log's window after its seal,
+and while under 90% of the enrolled devices have closed the log. A device in several cohorts counts once.
+--override lifts both, and the receipt then says so for good.`,
 	}, exporting(a.record))
 	record.Flags().String("out", "", "the `folder` for the receipt and its evidence (default D/receipts/LOG)")
 	record.Flags().String("override", "", "the `reason` to go ahead early or with few statements; it is published in the receipt")
@@ -47,7 +48,11 @@ func (a *app) record(ctx context.Context, r retirement) error {
 	if err != nil {
 		return err
 	}
-	j, text := describeReceipt(recorded, out)
+	devices, err := recorded.Count(os.DirFS(out))
+	if err != nil {
+		return err
+	}
+	j, text := describeReceipt(recorded, devices, out)
 	if r.Override != "" && (recorded.Override == nil || recorded.Override.Reason != r.Override) {
 		text += "Your override was not recorded, since the receipt needed none or had been recorded already.\n"
 	}
@@ -60,7 +65,7 @@ type receiptJSON struct {
 	TreeSize kt.Size           `json:"tree_size"` // of the final head
 	Root     string            `json:"root"`
 	Cohorts  []protocol.Cohort `json:"cohorts"`
-	// Devices and Closed are sums over the cohorts. Closed counts only statements that were verified.
+	// Devices and Closed count a device once, however many cohorts it is in. Closed counts only statements that were verified.
 	Devices  uint64 `json:"devices"`
 	Closed   uint64 `json:"closed"`
 	Verified bool   `json:"verified"`
@@ -74,15 +79,15 @@ type overrideJSON struct {
 	Early  int64  `json:"early_ms"` // what was left of the log's window
 }
 
-func describeReceipt(r *receipt.Receipt, folder string) (receiptJSON, string) {
+func describeReceipt(r *receipt.Receipt, devices receipt.Count, folder string) (receiptJSON, string) {
 	j := receiptJSON{Folder: folder, Log: fmt.Sprintf("%x", r.Log), TreeSize: r.Final.Size, Root: fmt.Sprintf("%x", r.Final.Root), Verified: true}
+	j.Devices, j.Closed = devices.Enrolled, devices.Closed
 	for i, c := range r.Cohorts {
 		listed := protocol.Cohort{Name: c.Name, Devices: c.Devices, Closed: r.Closed(i), Roster: c.Roster[:]}
 		if exception := r.Outcomes[i].Exception; exception != nil {
 			listed.Exception = exception.Reason
 		}
 		j.Cohorts = append(j.Cohorts, listed)
-		j.Devices, j.Closed = j.Devices+uint64(c.Devices), j.Closed+uint64(listed.Closed)
 	}
 	text := new(strings.Builder)
 	fmt.Fprintf(text, "Log %s\nended at size %d with root %s.\n\n", j.Log, j.TreeSize, j.Root)
@@ -106,7 +111,8 @@ func (a *app) verifyCommand() *cobra.Command {
 same frozen list of cohorts, and every roster, statement and exception.
 
 Only the logs' configurations are trusted, and the recovery keys and notices. They come from ` + deploy.PublicFile + `, the file that a messenger
-builds into its app. A receipt that does not verify gives exit code 4, and a folder that lacks a proof 1.`,
+builds into its app. A receipt that does not verify gives exit code 4, and a folder that lacks a proof 1.
+So does a log that its operator gave up as lost, whose signed record is then verified and shown.`,
 	}
 	cmd.Flags().StringVar(&a.dir, "dir", "", "the operator's `folder`; FOLDER then defaults to D/receipts/LOG")
 	log := cmd.Flags().String("log", "", "the log whose receipt to verify (default the one before the newest)")
@@ -139,17 +145,43 @@ builds into its app. A receipt that does not verify gives exit code 4, and a fol
 }
 
 func (a *app) verify(folder string, trust receipt.Trust) error {
+	if _, err := os.Stat(filepath.Join(folder, receipt.LossFile)); err == nil {
+		if _, err := os.Stat(filepath.Join(folder, receipt.ReceiptFile)); errors.Is(err, fs.ErrNotExist) {
+			return a.verifyLoss(folder, trust)
+		}
+	}
 	m := a.progress("checking statements")
 	recorded, err := trust.Verify(os.DirFS(folder), m.Set)
-	switch m.Done(); {
+	if m.Done(); err != nil {
+		return errUnverified(folder, err)
+	}
+	return a.showVerified(folder, recorded)
+}
+
+func errUnverified(folder string, err error) error {
+	switch {
 	case errors.Is(err, receipt.ErrInvalid):
 		return misbehaviour{fmt.Errorf("%s: %w", folder, err)}
 	case errors.Is(err, fs.ErrNotExist):
 		return fmt.Errorf("%s is not a whole folder from `keyferry receipt record`: %w", folder, err)
-	case err != nil:
-		return fmt.Errorf("%s: %w", folder, err)
 	}
-	j, text := describeReceipt(recorded.Receipt, folder)
+	return fmt.Errorf("%s: %w", folder, err)
+}
+
+// verifyLoss shows the record of a log that has no receipt. It always fails, since no device is known to have closed that log.
+func (a *app) verifyLoss(folder string, trust receipt.Trust) error {
+	loss, err := trust.VerifyLoss(os.DirFS(folder))
+	if err != nil {
+		return errUnverified(folder, err)
+	}
+	const reason = "the log's data is lost"
+	shown := map[string]any{"folder": folder, "log_hash": fmt.Sprintf("%x", loss.Log), "verified": false, "lost": true, "override": map[string]string{"reason": reason}}
+	return cmp.Or(a.print(shown, "Log %x\nOVERRIDE: the operator let it go with no receipt, and signed that %s.\nThat is recorded in log %x\nat size %d with root %x.",
+		loss.Log, reason, loss.In, loss.Head.Size, loss.Head.Root), fmt.Errorf("%s has no receipt, since its log was given up as lost", folder))
+}
+
+func (a *app) showVerified(folder string, recorded *receipt.Recorded) error {
+	j, text := describeReceipt(recorded.Receipt, recorded.Distinct, folder)
 	if !recorded.ListProven { // anyone can put a folder in the first format, to hide a list that was swapped
 		j.Verified, j.ListUnproven = false, true
 		return cmp.Or(a.print(j, "%sAll that this folder holds is sound.", text), fmt.Errorf("%s does not show that the list of cohorts never "+

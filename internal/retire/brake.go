@@ -3,6 +3,7 @@ package retire
 import (
 	"context"
 	"fmt"
+	"io/fs"
 	"time"
 
 	"keyferry.example/keyferry/api"
@@ -12,21 +13,26 @@ import (
 	"keyferry.example/keyferry/kt/receipt"
 )
 
-// LeastClosedPercent is the share of the enrolled devices that must have closed a log, unless the operator overrides that.
+// LeastClosedPercent is the share of the distinct enrolled devices that must have closed a log, unless the operator overrides that.
 const LeastClosedPercent = 90
 
 const howToOverride = "wait, or give `keyferry receipt record` --override REASON, which the receipt then publishes for good"
 
 // brake refuses a draft of a receipt that comes too soon or counts too few devices, or else adds the operator's override to it.
-func (d *retirement) brake(ctx context.Context, draft *receipt.Receipt) error {
-	if d.Trial && d.Override == "" {
+// A receipt that is recorded already is past the brake.
+func (d *retirement) brake(ctx context.Context, draft *receipt.Receipt, evidence fs.FS) error {
+	if d.has(chain.TopicReceipt) || d.Trial && d.Override == "" {
 		return nil
 	}
 	early, err := d.windowLeft(ctx)
 	if err != nil {
 		return err
 	}
-	switch blockers := append(d.tooSoon(early), tooFew(draft.AllClosed(), draft.Devices())...); {
+	devices, err := draft.Count(evidence)
+	if err != nil {
+		return fmt.Errorf("the registrar's evidence: %w", err)
+	}
+	switch blockers := append(d.tooSoon(early), tooFew(devices.Closed, devices.Enrolled)...); {
 	case len(blockers) == 0:
 	case d.Override == "":
 		return refusal(append(blockers, howToOverride))

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/retire"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt/receipt"
@@ -123,4 +124,35 @@ func TestARegistrarCanPutNothingBesideTheFinalHead(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestADeviceInTwoCohortsCountsOnce(t *testing.T) {
+	c := newCluster(t, 1, "old", "new")
+	c.Trial = false
+	_, err := c.Enrol(c.ctx, "old", "phones-again", retire.Keys(roster("phones", 5)))
+	c.must(errors.Join(err, c.enrol("phones", 4), c.enrol("drawer", 1)))
+	c.seal("old")
+	c.must(errors.Join(c.Freeze(c.ctx, "old"), c.Except(c.ctx, "old", "drawer", "lost")))
+	c.world.Until(time.Minute, func() bool { return false })
+	for i := range 5 {
+		c.must(c.send(c.statement("phones", i)))
+	}
+	c.logs["new"].Commit(time.Hour)
+	c.refused(c.record(), api.Unfinished, "only 5 of 6 enrolled devices")
+	c.Override = "the drawer is locked"
+	if got := c.receiptAsPublished().Distinct; got != (receipt.Count{Enrolled: 6, Closed: 5}) {
+		t.Errorf("an outsider counts %+v", got)
+	}
+}
+
+func TestAnEarlierProgramGetsNoDraft(t *testing.T) {
+	c := braked(t, 0)
+	ask := func() error {
+		_, err := protocol.UnbrakedDraft.Call(c.ctx, c.Net, "registrar", new(c.logs["old"].Config.Hash()), time.Minute)
+		return err
+	}
+	c.refused(ask(), api.Invalid, "use release 0.8.0")
+	c.Override = "the disks are failing"
+	c.must(c.record())
+	c.must(ask())
 }

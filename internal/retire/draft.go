@@ -45,6 +45,20 @@ func (r *Registrar) draft(ctx context.Context, log *kt.Hash) (*[]byte, error) {
 	return new(draft.Encode()), nil
 }
 
+// recordedOnly answers a command that lacks the brake, or that a file's name or a device in two cohorts can release from it.
+// No command can record a receipt without a draft.
+func (r *Registrar) recordedOnly(ctx context.Context, log *kt.Hash) (*[]byte, error) {
+	l, err := r.await(ctx, *log, host.Forever)
+	if err != nil {
+		return nil, err
+	}
+	recorded, err := l.receipt.await(ctx)
+	if err != nil {
+		return nil, api.Errorf(api.Invalid, "this program could record a receipt too soon or with too few statements: use release 0.8.0 or later")
+	}
+	return new(recorded.Encode()), nil
+}
+
 // outcome accounts for a settled cohort, with every statement acknowledged so far. One that
 // finished has no need of its exception.
 func (r *Registrar) outcome(ctx context.Context, e *entry) (receipt.Outcome, error) {

@@ -27,7 +27,7 @@ type Operator struct {
 	Host   host.Host
 	Net    rpc.Network
 	Layout layout.Source
-	// Key signs exceptions and overrides. Only Except, Freeze and a Record with an Override need it.
+	// Key signs exceptions and overrides. Only Except, Freeze, GiveUp and a Record with an Override need it.
 	Key ed25519.PrivateKey
 	// Trial says that no real phone uses the cluster, so its logs may retire at once and with few statements.
 	Trial bool

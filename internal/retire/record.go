@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/layout"
@@ -40,6 +41,9 @@ func (o Operator) Record(ctx context.Context, log, dir string) (*receipt.Receipt
 	if err := d.writeEvidence(ctx, r, incoming); err != nil {
 		return nil, err
 	}
+	if err := d.brake(ctx, r, os.DirFS(string(incoming))); err != nil {
+		return nil, err
+	}
 	// A record cannot be taken back, so it waits for the same check that outsiders will make.
 	if err := r.VerifyEvidence(os.DirFS(string(incoming)), func(done, total uint64) { o.report("checking statements", done, total) }); err != nil {
 		return nil, fmt.Errorf("the registrar's evidence: %w", err)
@@ -51,11 +55,11 @@ func (o Operator) Record(ctx context.Context, log, dir string) (*receipt.Receipt
 		return nil, err
 	}
 	// This has the registrar read the receipt now. If it fails, a start or the first inquiry does.
-	_, _ = callRegistrar(ctx, o, protocol.Draft, &r.Log, callLimit)
+	_, _ = d.draft(ctx, callLimit)
 	return r, d.writeProofs(ctx, r, folder(dir))
 }
 
-// receipt returns the receipt that is recorded, or else the registrar's draft if that passes the brake.
+// receipt returns the receipt that is recorded, or else the registrar's draft.
 func (d *retirement) receipt(ctx context.Context) (*receipt.Receipt, error) {
 	if d.has(chain.TopicReceipt) {
 		return d.recorded(ctx)
@@ -67,7 +71,7 @@ func (d *retirement) receipt(ctx context.Context) (*receipt.Receipt, error) {
 		return nil, refusal(blockers)
 	}
 	d.report("sorting statements", 0, 0)
-	draft, err := callRegistrar(ctx, d.Operator, protocol.Draft, new(d.log.ID()), workLimit)
+	draft, err := d.draft(ctx, workLimit)
 	if err != nil {
 		return nil, err
 	}
@@ -77,10 +81,16 @@ func (d *retirement) receipt(ctx context.Context) (*receipt.Receipt, error) {
 	}
 	// The registrar is not trusted, and accept takes a head by its size and root.
 	r.Override = nil
-	if r.Final, err = chain.ParseFinal(d.records[chain.TopicFinal]); err != nil {
-		return nil, err
+	r.Final, err = chain.ParseFinal(d.records[chain.TopicFinal])
+	return r, err
+}
+
+func (d *retirement) draft(ctx context.Context, limit time.Duration) (*[]byte, error) {
+	draft, err := callRegistrar(ctx, d.Operator, protocol.Draft, new(d.log.ID()), limit)
+	if protocol.Draft.Unknown(err) { // a registrar of release 0.7.0
+		return callRegistrar(ctx, d.Operator, protocol.UnbrakedDraft, new(d.log.ID()), limit)
 	}
-	return r, d.brake(ctx, r)
+	return draft, err
 }
 
 func (d *retirement) writeEvidence(ctx context.Context, r *receipt.Receipt, out folder) error {

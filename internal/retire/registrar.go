@@ -93,6 +93,7 @@ func (r *Registrar) handle(mux *rpc.Mux) {
 	protocol.Except.Handle(mux, asStep(r, step.except))
 	protocol.Freeze.Handle(mux, asStep(r, step.freeze))
 	protocol.Draft.Handle(mux, r.draft)
+	protocol.UnbrakedDraft.Handle(mux, r.recordedOnly)
 	protocol.Evidence.Handle(mux, r.evidence)
 	protocol.Cohorts.Handle(mux, func(ctx context.Context, log *kt.Hash) (*protocol.Roll, error) {
 		if _, err := r.await(ctx, *log, reconcileLimit); err != nil {

@@ -23,11 +23,12 @@ const (
 	TopicFinal     Topic = "final"     // in the successor: the log's final head, see EncodeFinal
 	TopicEnrolment Topic = "enrolment" // in the newest log: the frozen list of cohorts
 	TopicReceipt   Topic = "receipt"   // in the newest log: the retirement receipt
+	TopicLost      Topic = "lost"      // in the newest log: the operator's word that the log goes without retiring
 	TopicRecovery  Topic = "recovery"  // in the log itself, if a Notice sent phones to it: that notice
 )
 
 // Topics lists every topic.
-var Topics = []Topic{TopicSuccessor, TopicSealed, TopicFinal, TopicEnrolment, TopicReceipt, TopicRecovery}
+var Topics = []Topic{TopicSuccessor, TopicSealed, TopicFinal, TopicEnrolment, TopicReceipt, TopicLost, TopicRecovery}
 
 // Label returns the reserved label for this topic about the log with the given configuration hash.
 func (t Topic) Label(log kt.Hash) []byte {

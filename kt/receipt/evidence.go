@@ -103,7 +103,7 @@ func openRows(files fs.FS, name string, width int, count uint32) (*rows, error) 
 	}
 	f := &rows{name: name, file: file, in: bufio.NewReaderSize(file, 64<<10), count: count, row: make([]byte, width)}
 	magic := make([]byte, len(CohortMagic))
-	err = f.fill(magic)
+	err = fill(name, f.in, magic)
 	if err == nil && string(magic) != CohortMagic {
 		err = invalid("%s is not the file of a cohort", name)
 	}
@@ -114,17 +114,17 @@ func openRows(files fs.FS, name string, width int, count uint32) (*rows, error) 
 	return f, nil
 }
 
-func (f *rows) fill(data []byte) error {
-	_, err := io.ReadFull(f.in, data)
+func fill(name string, in io.Reader, data []byte) error {
+	_, err := io.ReadFull(in, data)
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		return invalid("file %s is cut short", f.name)
+		return invalid("file %s is cut short", name)
 	}
 	return err
 }
 
 func (f *rows) next() error {
 	last := DeviceKey(f.row)
-	if err := f.fill(f.row); err != nil {
+	if err := fill(f.name, f.in, f.row); err != nil {
 		return err
 	}
 	f.read++

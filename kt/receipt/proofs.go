@@ -96,6 +96,8 @@ type Recorded struct {
 	// ListProven says that no distinguished entry ever held another list of cohorts. It is false for a
 	// folder in the first format, which cannot show that, until the folder is written again.
 	ListProven bool
+	// Distinct is set only by Verify, which reads the cohorts' files.
+	Distinct Count
 }
 
 // Verify checks a receipt's folder with nothing but the logs' configurations, at any later time:
@@ -127,6 +129,9 @@ func (t Trust) Verify(files fs.FS, progress func(done, total uint64)) (*Recorded
 	recorded, err := t.verifyRecorded(record, proofs, files)
 	if err == nil {
 		err = recorded.VerifyEvidence(files, progress)
+	}
+	if err == nil {
+		recorded.Distinct, err = recorded.Count(files)
 	}
 	if err != nil {
 		return nil, err

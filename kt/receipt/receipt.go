@@ -51,7 +51,7 @@ type Receipt struct {
 	Override *Override
 }
 
-// AllClosed returns the sum of Closed over the cohorts.
+// AllClosed returns the sum of Closed over the cohorts. Count takes a device that is in several once.
 func (r *Receipt) AllClosed() (total uint64) {
 	for i := range r.Cohorts {
 		total += uint64(r.Closed(i))

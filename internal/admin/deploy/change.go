@@ -28,13 +28,16 @@ func (r *review) checkChange(s *secrets, before, after *layout.Cluster, o Option
 		r.checkIdentities(before, after)
 		before = &layout.Cluster{Logs: before.Logs[:last]} // the logs will say whether it may go
 	}
+	best := asListed // the most that the nodes could show
+	if o.asksLogs() {
+		best.serves = func(*layout.Node) bool { return false }
+	}
 	for i, l := range before.Logs {
 		if !r.require(i < len(after.Logs) && after.Logs[i].Name == l.Name, logPlace(i),
 			"log %q must stay as log number %d: phones follow the logs in order, so a new one goes last", l.Name, i+1) {
 			return
 		}
-		err := cmp.Or(checkVoters(l, after.Logs[i]), checkCopyStays(l, after.Logs[i]), checkOnlyVoter(l, after.Logs[i]), checkWitnesses(l, after.Logs[i], seatless),
-			checkKeeperStays(l, after.Logs[i]))
+		err := cmp.Or(checkVoters(l, after.Logs[i]), removal{l, after.Logs[i]}.judge(best), checkOnlyVoter(l, after.Logs[i]), checkWitnesses(l, after.Logs[i], seatless))
 		r.require(err == nil, logPlace(i), "%v", err)
 	}
 	for i, l := range r.spec.Logs {
@@ -130,38 +133,6 @@ func checkOnlyVoter(before, after *layout.Log) error {
 	}
 	return fmt.Errorf("this re-cuts %[1]q, the only voting cell of log %[2]q: instead add a cell with the new replicas and %[1]q as its upstream, "+
 		"and let it catch up; then, one revision at a time, remove that upstream, give %[1]q the new cell as its upstream, and delete %[1]q", is.Name, after.Name)
-}
-
-// checkCopyStays wants one cell to keep all its replicas. Nobody can copy from one that has been removed.
-func checkCopyStays(before, after *layout.Log) error {
-	staying := layout.Names(after.Replicas())
-	keepsAll := func(cell *layout.Cell) bool {
-		return !slices.ContainsFunc(cell.Replicas, func(n *layout.Node) bool { return !slices.Contains(staying, n.Name) })
-	}
-	if len(before.Cells) == 0 || len(after.Cells) == 0 || slices.ContainsFunc(before.Cells, keepsAll) {
-		return nil
-	}
-	return fmt.Errorf("this removes a replica from every cell of log %q, and with them the only copies of some accounts: "+
-		"first add a cell with an upstream, and let it catch up; if a machine is gone, start its node on another", after.Name)
-}
-
-// checkKeeperStays wants a log that keeps some of its lookup servers to keep a holder of each partition.
-// Otherwise that partition's lookups would fall on the voters, until the new holders had copied it.
-// A log may still exchange all its own servers for shared ones in one revision, as the manual says.
-func checkKeeperStays(before, after *layout.Log) error {
-	listed := layout.Names(after.Lookups)
-	stays := func(n *layout.Node) bool { return slices.Contains(listed, n.Name) }
-	own := slices.DeleteFunc(slices.Clone(before.Lookups), func(n *layout.Node) bool { return n.Server != "" })
-	if !slices.ContainsFunc(before.Lookups, stays) || len(own) > 0 && !slices.ContainsFunc(own, stays) {
-		return nil
-	}
-	for _, holders := range before.LookupHolders() {
-		if !slices.ContainsFunc(holders, stays) {
-			return fmt.Errorf("this removes %s, the only lookup servers that hold some accounts of log %q: "+
-				"remove one at a time, and wait each time until status shows none resharding", strings.Join(layout.Names(holders), " and "), after.Name)
-		}
-	}
-	return nil
 }
 
 // checkWitnesses wants most of a running log's witnesses to stay, since they must hand over to the new ones.

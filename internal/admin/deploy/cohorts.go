@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -18,3 +19,9 @@ func (f *Folder) MayHaveLostCohorts(log *layout.Log) bool {
 
 // beganWithDigests reports whether release 0.5.0 or a later one is known to have made the first revision.
 func (m *manifest) beganWithDigests() bool { return len(strings.Fields(m.digestsAt(1))) == 2 }
+
+// BeganAsTrial reports whether the deployment's keys were drawn for a trial. Releases up to 0.7.0 did not record that.
+func (f *Folder) BeganAsTrial() bool { return f.config.Load().keys.Trial }
+
+// ReceiptFolder returns where an operator's folder has a log's receipt, or the proof of its loss.
+func ReceiptFolder(dir, log string) string { return filepath.Join(dir, "receipts", log) }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"fmt"
 	"slices"
 	"time"
@@ -18,7 +19,7 @@ import (
 )
 
 // An operator deletes the nodes that leave the cluster file. So before a revision lets go of a log, of its
-// sequencers or of its last cell, the logs must show that it has no more use for them. No other revision waits for an answer.
+// sequencers or of its last cell, the logs must show that it has no more use for them. For fewer servers, see removal.go.
 
 // releasePatience outlasts an election.
 const releasePatience = 5 * time.Second
@@ -50,6 +51,9 @@ func (d *deployment) carryRetirements(before *layout.Cluster) {
 func (d *deployment) refuseEarlyRelease(before *layout.Cluster) error {
 	if !d.asksLogs() {
 		return nil
+	}
+	if err := d.refuseUnshownRemoval(before); err != nil {
+		return err
 	}
 	losing := slices.DeleteFunc(slices.Clone(before.Logs), func(l *layout.Log) bool {
 		after := d.manifest.Layout.Log(l.Name)
@@ -87,10 +91,14 @@ func (d *deployment) checkArchive(ctx context.Context, f *Folder, log *layout.Lo
 	return nil
 }
 
-// recordRemoval is the last check of a revision that lets a whole log go. It keeps any move or recovery from starting into that log afterwards.
+// recordRemoval is the last check of a revision that lets a log go. It makes a sealed log's loss public, and keeps any move or recovery
+// from starting into an unused one afterwards.
 func (d *deployment) recordRemoval(before *layout.Cluster) error {
 	if !d.asksLogs() {
 		return nil
+	}
+	if err := d.recordLosses(before); err != nil {
+		return err
 	}
 	last := before.Logs[len(before.Logs)-1]
 	if d.manifest.Layout.Log(last.Name) != nil {
@@ -107,6 +115,25 @@ func (d *deployment) recordRemoval(before *layout.Cluster) error {
 		return err
 	}
 	return d.running.operator().ClaimForRemoval(context.Background(), last, d.manifest.Revision, lost)
+}
+
+// recordLosses makes public the loss of each sealed log that goes on the operator's word. A recovery's notice does that for an abandoned one.
+func (d *deployment) recordLosses(before *layout.Cluster) error {
+	ctx, r := context.Background(), release{Operator: d.running.operator(), after: d.manifest.Layout}
+	o := retire.Operator{Host: r.Host, Net: r.Net, Layout: r.Layout, Key: ed25519.NewKeyFromSeed(d.secrets.Operator[:])}
+	for _, log := range before.Logs {
+		after := r.after.Log(log.Name)
+		if d.options.preview != nil || !slices.Contains(d.options.Lost, log.Name) || len(log.Cells) == 0 || after == nil || len(after.Cells) > 0 {
+			continue
+		}
+		if ending, _ := r.ending(ctx, log); ending == operator.Abandoned { // silence takes the safe branch
+			continue
+		}
+		if err := o.GiveUp(ctx, log.Name, ReceiptFolder(d.dir, log.Name)); err != nil {
+			return fmt.Errorf("log %q may go only once the newest log has recorded its loss, so the folder was not changed: %w", log.Name, err)
+		}
+	}
+	return nil
 }
 
 // checkStopped refuses the operator's word that an unused log is lost, if one of its nodes answers.
@@ -135,15 +162,20 @@ func errNoticed(log *layout.Log) error {
 	return api.Errorf(api.Invalid, "a recovery notice sends phones to log %q, so it must stay. A new log goes after it", log.Name)
 }
 
+// ending asks only the later logs that keep some cell.
+func (r release) ending(ctx context.Context, log *layout.Log) (operator.Ending, error) {
+	staying := slices.DeleteFunc(r.Layout().After(log.Name), func(l *layout.Log) bool {
+		return r.after.Log(l.Name) == nil || len(r.after.Log(l.Name).Cells) == 0
+	})
+	return r.Ending(ctx, log, staying)
+}
+
 func (r release) check(ctx context.Context, log *layout.Log) error {
 	after := r.after.Log(log.Name)
 	if after == nil {
 		return r.checkUnknown(ctx, log)
 	}
-	staying := slices.DeleteFunc(r.Layout().After(log.Name), func(l *layout.Log) bool {
-		return r.after.Log(l.Name) == nil || len(r.after.Log(l.Name).Cells) == 0
-	})
-	switch ending, err := r.Ending(ctx, log, staying); {
+	switch ending, err := r.ending(ctx, log); {
 	case ending == operator.Abandoned && len(after.Cells) == 0 && !slices.Contains(r.lost, log.Name):
 		return r.checkHoldsNoRecords(ctx, log)
 	case ending == operator.Abandoned, ending == operator.Ended && (len(after.Cells) > 0 || len(log.Cells) == 0):

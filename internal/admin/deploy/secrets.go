@@ -87,6 +87,7 @@ type heldKeys struct {
 	LogKeys
 	Token    Secret `json:"token,omitzero"`
 	Operator Secret `json:"operator,omitzero"`
+	Trial    bool   `json:"trial,omitempty"` // as in secrets, and only in the operator's folder
 	// Instances has a shared lookup server's keys, by log. They are in this file so that copying it takes a retired log's keys away.
 	Instances map[string]instanceKeys `json:"instances,omitempty"`
 }
@@ -110,6 +111,8 @@ type secrets struct {
 	Token     ring[Secret]          `json:"token"`
 	Operator  Secret                `json:"operator"` // signs exceptions to retirement
 	Logs      map[string]logSecrets `json:"logs"`
+	// Trial says that the first log's keys were drawn for a trial. See Spec.AsTrial.
+	Trial bool `json:"trial,omitempty"`
 	// Revision is the latest that any node folder may have been given.
 	Revision uint64 `json:"revision,omitempty"`
 	// Manifest is that revision's, and Rotation is the command that made it, if it was one. They are saved in
@@ -158,6 +161,9 @@ func readSecrets(dir string) (*secrets, error) {
 
 // addLogs makes keys for the logs that have none, and returns their names.
 func (s *secrets) addLogs(spec *Spec, o Options) (added []string) {
+	if len(s.Logs) == 0 {
+		s.Trial = spec.trial
+	}
 	for _, l := range spec.Logs {
 		if _, known := s.Logs[l.Name]; !known {
 			keys := LogKeys{Signing: o.draw(l.Name + " signing"), VRF: o.draw(l.Name + " vrf"), Placement: o.draw(l.Name + " placement")}
@@ -186,7 +192,7 @@ func (s *secrets) heldBy(id layout.Identity) *heldKeys {
 	case layout.Replica, layout.Lookup:
 		return &heldKeys{LogKeys: LogKeys{VRF: keys.VRF, Placement: keys.Placement, Service: ServiceKeys{Name: keys.Service.Name, Wrapped: keys.Service.Wrapped}}}
 	case layout.Operator:
-		return &heldKeys{Token: s.Token.Current, Operator: s.Operator}
+		return &heldKeys{Token: s.Token.Current, Operator: s.Operator, Trial: s.Trial}
 	default:
 		return &heldKeys{}
 	}

@@ -40,6 +40,15 @@ type Spec struct {
 	Logs []*LogSpec `toml:"log"`
 
 	source *source // nil unless it was read from a file
+
+	trial bool // see AsTrial
+}
+
+// AsTrial returns the spec as that of a deployment which no real phone uses. No cluster file can say that,
+// and it counts only in the run that draws the first log's keys.
+func (s Spec) AsTrial() *Spec {
+	s.trial = true
+	return &s
 }
 
 // TokenSpec says which tokens phones may present.

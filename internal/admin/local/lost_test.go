@@ -2,6 +2,7 @@ package local_test
 
 import (
 	"bytes"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt/chain"
+	"keyferry.example/keyferry/kt/receipt"
 )
 
 func TestASealedLogThatIsLostCanLeaveTheClusterFile(t *testing.T) {
@@ -41,6 +43,10 @@ func TestASealedLogThatIsLostCanLeaveTheClusterFile(t *testing.T) {
 		t.Fatalf("without the operator's word, init gave %v", err)
 	}
 	r.must(letGo("old"))
+	loss, err := receipt.Trust{Configs: r.Layout().Configs()}.VerifyLoss(os.DirFS(deploy.ReceiptFolder(r.Dir, "old")))
+	if err != nil || loss.Log != r.Layout().Logs[0].ID() || loss.In != r.Layout().Logs[1].ID() {
+		t.Fatalf("the public record of the loss is %+v: %v", loss, err)
+	}
 
 	// Its disk turns up, after an erasure by release 0.4.0, which left no word for it.
 	r.must(durable.Save(filepath.Join(r.Dir, "erasures", "earlier.json"), []byte(`{"version": 1, "complete": true, "logs": [{"log": "new", "tree_size": 1}]}`)))

@@ -40,7 +40,7 @@ func create(dir string, shape Shape, write writer) error {
 	if err := markVersion(dir); err != nil {
 		return err
 	}
-	err = write(dir, spec, deploy.Options{})
+	err = write(dir, spec.AsTrial(), deploy.Options{})
 	if err != nil && generated { // or the next run would ignore its corrected flags
 		return errors.Join(err, os.Remove(path))
 	}

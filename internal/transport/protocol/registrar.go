@@ -24,7 +24,9 @@ var (
 	// Cohorts reports each cohort's progress.
 	Cohorts = rpc.Method[kt.Hash, Roll]{Name: "cohorts", Callers: []layout.Role{layout.Viewer}}
 	// Draft returns the whole receipt that is recorded, or else one that could be, once no cohort stands in the way.
-	Draft = rpc.Method[kt.Hash, []byte]{Name: "draft"}
+	Draft = rpc.Method[kt.Hash, []byte]{Name: "draft-2"}
+	// UnbrakedDraft is the name under which releases up to 0.7.0 ask for Draft. It returns only a receipt that is recorded.
+	UnbrakedDraft = rpc.Method[kt.Hash, []byte]{Name: "draft"}
 	// Evidence returns some rows of a cohort's file, and none past its end.
 	Evidence = rpc.Method[Rows, Blob]{Name: "evidence"}
 )

@@ -1,0 +1,21 @@
+# `init` removed a log's last copy
+
+Found by testers of 0.7.0, all models, as restore/04, suspects/09 and cells/04.
+
+**How it showed.** `init` removed a sealed log's only whole cell while the other was empty. Six runs with `--nodes-down` replaced every cell of a stopped log. One run replaced every lookup server.
+
+**Cause.** Each kind of change had its own guard. The one that asked nodes passed over sealed and stopped logs, and the two that did not compared only names.
+
+**Fix.** One rule, in `removal.go`, replaces `checkCopyStays` and `checkKeeperStays`: for each partition, a replica that stays must show that it has it up to the log's end.
+
+- The end comes from a warm leader, from a sealed replica, or from most voting cells. A single answering replica cannot tell how far the silent ones came.
+- A replica counts only for its own share. It may be handing anything else to one that is about to leave.
+- A log whose voucher is unspent has never started, and needs no showing.
+- A local cluster that is stopped is judged by names, as before. Its data stays in its folder.
+
+The guards that keep a majority of voters or of witnesses stay, since they protect updates and not copies. I did not make a starting node compare its kept revision, as one report suggests:
+with this rule no such revision can be written while the servers are stopped, and a node that slept through several sound changes must still start.
+
+**Tests.** `TestAStoppedLogLosesNoReplica`, `TestASealedLogKeepsItsLastWholeCell` and `TestAllLookupServersGoAtOnceOnlyIfTheyAreDead`.
+
+**Cost.** A replica cannot be removed while the log is down, or once the voucher of a log that never started has expired. Its nodes must be started first.
