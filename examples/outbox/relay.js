@@ -50,12 +50,13 @@ const BEHIND = `
 // An erased account has no keys to edit, unless a restore has brought them back. A phone's write may be a revocation that this
 // database never saw, so only a reset replaces it, unless that reset has been published already.
 // An account that has an error waits for the operator whatever the reason.
+// JavaScript rounds the directory's greatest revisions to a number that is past the range of bigint.
 const RESOLVE = `
   UPDATE outbox SET replaces = CASE WHEN sure THEN $2 END, error = CASE WHEN NOT sure THEN $3 END
   FROM (
     SELECT count(*) > 0 AS sure FROM fresh JOIN outbox USING (id, label)
     WHERE label = $4 AND started = pg_postmaster_start_time()
-      AND CASE $5 WHEN 'erased' THEN base IS NULL WHEN 'recovered' THEN true ELSE resets AND made > $6 END
+      AND CASE $5 WHEN 'erased' THEN base IS NULL WHEN 'recovered' THEN true ELSE resets AND made > $6::numeric END
       AND NOT EXISTS (SELECT FROM outbox WHERE label = $4 AND error IS NOT NULL)
   ) AS keys
   WHERE id = ANY($1)`;

@@ -110,6 +110,7 @@ async function startMockedRelay(undo, onBatch) {
     const results = JSON.parse(body).rows.map(({ label, value_hex }) => ({
       outcome: value_hex.length > 2 * 65536 ? "invalid" : label.split("-")[0],
       error: "as the test says",
+      revision: label.endsWith("-greatest") ? 2 ** 63 : undefined, // as JavaScript reads 2^63-1
     }));
     response.writeHead(body.length > 16 << 20 ? 413 : 200).end(JSON.stringify({ results }));
   });
@@ -325,6 +326,15 @@ test("a refusal of the keys that a reset has replaced leaves no error", { timeou
   await startMockedRelay(undo, (body) => body.length > 70000 && sql("SELECT reset_keys('saved-1', 'short')"));
   await drain(sql, t.signal);
   assert.deepEqual(await sql("SELECT error FROM outbox"), []);
+});
+
+test("a conflict with the greatest revision holds up no other row", { timeout: 20_000 }, async (t) => {
+  const undo = undoer(t);
+  const sql = await startPostgres(undo);
+  await sql("INSERT INTO accounts VALUES ('conflict-greatest', 'keys'), ('conflict-2', 'keys')");
+  await startMockedRelay(undo, () => {});
+  await drain(sql, t.signal);
+  assert.equal((await sql("SELECT FROM outbox WHERE error ~ 'cannot tell'")).length, 2);
 });
 
 test("neither an edit, a sign-up nor a repeated reset undoes a phone's revocation", { timeout: 300_000 }, async (t) => {
