@@ -44,8 +44,10 @@ func verifyArchive(ctx context.Context, fetch archive.Fetch, log *layout.Log) er
 		if err != nil {
 			return fmt.Errorf("the notice: %w", err)
 		}
-		if told, _ := notice.End(end.Log); told.Size > 0 {
+		if told, listed := notice.End(end.Log); told.Size > 0 {
 			end = told
+		} else if listed && end.Size == 0 {
+			return nil // the notice says that nothing of the log survives, so phones read nothing of it
 		}
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err

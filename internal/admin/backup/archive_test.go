@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/fstest"
 	"time"
 
 	"keyferry.example/keyferry/api"
@@ -16,8 +17,10 @@ import (
 	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/archive"
 	"keyferry.example/keyferry/kt/chain"
+	"keyferry.example/keyferry/kt/kttest"
 )
 
 // moveAndSeal ends the first log.
@@ -106,5 +109,23 @@ func TestARunReportsDamageInALogThatItOnlyKeeps(t *testing.T) {
 	r.must(place.Put(t.Context(), r.open(place).manifest.logs[0].partitions[0].layers[0][0].Name, []byte("rot")))
 	if _, err := job.To(t.Context(), place); !errors.Is(err, ErrDamaged) || len(r.open(place).manifest.logs) != 2 {
 		t.Errorf("the run gave %v, or dropped what is left of the log", err)
+	}
+}
+
+func TestALogOfWhichANoticeKeepsNothingNeedsNoArchive(t *testing.T) {
+	lost := &layout.Log{Configuration: kttest.New(kt.Ed25519, 1, time.Hour).Config.Encode()}
+	for _, listed := range []bool{true, false} {
+		notice := chain.Notice{Number: 1, Ends: []chain.End{{Log: kt.Hash{1}, Size: 1}}, Successor: chain.Successor{Configuration: kttest.New(kt.Ed25519, 2, time.Hour).Config.Encode()}}
+		if listed {
+			notice.Ends = append(notice.Ends, chain.End{Log: lost.ID()})
+		}
+		encoded, err := notice.Encode()
+		if err != nil {
+			t.Fatal(err)
+		}
+		err = verifyArchive(t.Context(), archive.FS(fstest.MapFS{archive.NoticeName: {Data: encoded}}), lost)
+		if (err == nil) != listed || !listed && !errors.Is(err, errNoIndex) {
+			t.Errorf("with the log listed: %t, got %v", listed, err)
+		}
 	}
 }
