@@ -59,7 +59,10 @@ func (c *core) Yield() {
 
 // serve does one request's work, as the gateway and the router would.
 func (c *core) serve(class admission.Class, account *admission.Account, steps int, step time.Duration) error {
-	ticket := c.Open(class, account)
+	return c.serveTicket(c.Open(class, account), class, steps, step)
+}
+
+func (c *core) serveTicket(ticket *admission.Ticket, class admission.Class, steps int, step time.Duration) error {
 	defer ticket.Close()
 	if err := ticket.Start(ctx, false); err != nil {
 		return err

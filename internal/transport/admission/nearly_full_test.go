@@ -1,0 +1,83 @@
+package admission_test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/internal/testing/knownbug"
+	"keyferry.example/keyferry/internal/transport/admission"
+)
+
+// An outage leaves a backlog of every kind, and the usual lookups need nine tenths of the server.
+func TestBacklogsDisplaceNoLookupOnANearlyFullServer(t *testing.T) {
+	knownbug.Expect(t, missedBystanders)
+	const calm, d, lookup = 2 * time.Second, 10 * time.Second, 10 * lookupCost
+	c, edge := newCore(t), edgeToken()
+	var bystanders outcome
+	tasks := []func(context.Context) error{
+		c.offer(int(time.Second/lookup)*9/10, calm+d, &bystanders, func() error { return c.serve(admission.Lookup, edge, 1, lookup) }),
+	}
+	for _, class := range []admission.Class{admission.Monitor, admission.Sync, admission.Update} {
+		tasks = append(tasks, func(ctx context.Context) error {
+			c.sleep(calm)
+			return c.offer(int(time.Second/lookup)/10, d, new(outcome), func() error { return c.serve(class, nil, 5, lookup) })(ctx)
+		})
+	}
+	if c.run(t, tasks...); bystanders.refused > bystanders.answered/1000 {
+		t.Errorf("%s: they came to %+v", missedBystanders, bystanders)
+	}
+}
+
+// A peer gives up on a lookup that it has passed on after 400 ms. It takes that silence for death, and asks the voters.
+func TestALostServersLookupsAreAnsweredOrRefusedInTime(t *testing.T) {
+	const symptom = "outlasted their callers"
+	knownbug.Expect(t, symptom)
+	const calm, d, lookup, peersLimit = 2 * time.Second, 6 * time.Second, 10 * lookupCost, 400 * time.Millisecond
+	c, edge, capacity, late := newCore(t), edgeToken(), int(time.Second/lookup), 0
+	var passed outcome
+	c.run(t,
+		c.offer(capacity*8/10, calm+d, new(outcome), func() error { return c.serve(admission.Lookup, edge, 1, lookup) }),
+		func(ctx context.Context) error {
+			c.sleep(calm)
+			return c.offer(capacity*3/10, d, &passed, func() error {
+				began := c.Uptime()
+				err := c.serveTicket(c.OpenForPeer(admission.Lookup, "lookup"), admission.Lookup, 1, lookup)
+				if c.Uptime()-began > peersLimit {
+					late++
+				}
+				return err
+			})(ctx)
+		})
+	if late > 0 {
+		t.Errorf("%d %s, of %+v", late, symptom, passed)
+	}
+}
+
+// The edges together offer a third more than the server can answer, and each keeps to the window that it was last granted.
+func TestWindowsHoldBackTheExcessOfManyEdges(t *testing.T) {
+	const symptom = "the windows let the excess through"
+	knownbug.Expect(t, symptom)
+	const edges, d, lookup = 175, 6 * time.Second, 10 * lookupCost
+	c, token, capacity := newCore(t), edgeToken(), int(time.Second/lookup)
+	var outstanding, windows [edges]int
+	var all outcome
+	held, next := 0, 0
+	c.run(t, c.offer(capacity*4/3, d, &all, func() error {
+		edge := next % edges
+		if next++; windows[edge] > 0 && outstanding[edge] >= windows[edge] {
+			held++
+			return context.Canceled
+		}
+		outstanding[edge]++
+		granted, err := c.submit(token.Named(fmt.Sprint(edge)), lookup)
+		if outstanding[edge]--; err == nil {
+			windows[edge] = granted
+		}
+		return err
+	}))
+	if held < all.refused/2 {
+		t.Errorf("%s: the edges held back %d of %+v", symptom, held, all)
+	}
+}
