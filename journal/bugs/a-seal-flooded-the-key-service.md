@@ -1,0 +1,15 @@
+# A seal flooded the key service
+
+Found by the tester of signers, a model, as signers/04.
+
+**How it showed.** A quota of 30 calls a second blocked both logs again and again, and the seal gave up.
+
+**Cause.** Padding ends an epoch every 4 ms, and each takes a signature.
+
+**Options.** Raising the pace until the service refuses would find the quota by tripping it, and a trip blocks the live log too. A setting would leave the default unsafe or be one more thing to get wrong.
+
+**Fix.** A log with a signer pads at ten heads a second. The leader halves that each time that the signer begins to fail during the padding.
+
+**Test.** `TestASealKeepsWithinAKeyServicesQuota`: a quota of 11 is never tripped, and one of 4 twice at most. Without the fix, 300 entries tripped them five and eight times. In the case the live log's longest gap fell from 20 s to 1 s.
+
+**Cost.** The longest seal of such a log takes about two hours, in place of ten minutes. One that comes a window after the move began needs no padding.

@@ -1,0 +1,11 @@
+# `status` printed a command that froze the wrong log
+
+Found by the tester of a production life, a model, as life/01.
+
+**Cause.** With three logs, the retirement commands' default is the second. The hint under the first named no log.
+
+**Fix.** The hints name it. The registrar's refusals have hints too, and it does not know the logs' names. So `cohort freeze`, which cannot be undone and has no other guard, refuses to take the default while an earlier log still has cells.
+
+**Test.** The script `second_retirement`.
+
+**Cost.** A script that freezes in that state must give `--log`.
