@@ -120,6 +120,8 @@ func (r *Registrar) reconcile(l *ledger) error {
 	l.history = h
 	if h.receipt != nil {
 		l.receipt.known.Store(new(newRecordedReceipt(h.receipt)))
+	} else { // a recovery may have lost one that was known
+		l.receipt.known.Store(nil)
 	}
 	l.reconciled.Store(era)
 	r.changed.Fire()

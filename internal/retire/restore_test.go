@@ -203,20 +203,39 @@ func TestLogsRetireOldestFirst(t *testing.T) {
 	}
 }
 
-// The log that had the statements is recovered from a backup that lacks them, and leaves the cluster file.
+// recoverWithoutRecords fills the third log from a backup that the second made just after the first's seal. The second then leaves the cluster file.
+func (c *cluster) recoverWithoutRecords() {
+	old, recovered := c.logs["old"], c.logs["third"]
+	put(recovered, protocol.RecordItem(chain.TopicFinal, old.Config.Hash(), chain.EncodeFinal(old.Head())))
+	put(recovered, protocol.RecordItem(chain.TopicRecovery, recovered.Config.Hash(), []byte("a notice")))
+	c.world.Layout.Log("new").Cells = nil
+}
+
 func TestARunningRegistrarWritesBackWhatARecoveryLost(t *testing.T) {
 	c := newCluster(t, 5, "old", "new", "third")
 	c.must(c.enrol("phones", 4))
 	c.seal("old")
 	c.must(c.closeAll("phones", 3))
-	old, recovered := c.logs["old"], c.logs["third"]
-	put(recovered, protocol.RecordItem(chain.TopicFinal, old.Config.Hash(), chain.EncodeFinal(old.Head())))
-	put(recovered, protocol.RecordItem(chain.TopicRecovery, recovered.Config.Hash(), []byte("a notice")))
-	c.world.Layout.Log("new").Cells = nil
+	c.recoverWithoutRecords()
 	c.must(c.send(c.statement("phones", 3)))
 	c.restore(nil)
-	roll, err := protocol.Cohorts.Call(c.ctx, c.Net, "registrar", new(old.Config.Hash()), time.Minute)
+	roll, err := protocol.Cohorts.Call(c.ctx, c.Net, "registrar", new(c.logs["old"].Config.Hash()), time.Minute)
 	if c.must(err); roll.Cohorts[0].Closed != 4 {
 		t.Errorf("the logs have %d of the 4 statements", roll.Cohorts[0].Closed)
+	}
+}
+
+func TestARunningRegistrarForgetsAReceiptThatARecoveryLost(t *testing.T) {
+	c := newCluster(t, 6, "old", "new", "third")
+	c.must(c.enrol("phones", 2))
+	c.seal("old")
+	c.must(errors.Join(c.Freeze(c.ctx, "old"), c.Except(c.ctx, "old", "phones", "lost"), c.closeAll("phones", 1), c.record()))
+	c.must(c.send(c.statement("phones", 1)))
+	c.recoverWithoutRecords()
+	draft, err := protocol.Draft.Call(c.ctx, c.Net, "registrar", new(c.logs["old"].Config.Hash()), time.Minute)
+	c.must(err)
+	r, err := receipt.Parse(*draft)
+	if c.must(err); r.Closed(0) != 2 {
+		t.Errorf("the draft counts %d of the 2 statements", r.Closed(0))
 	}
 }
