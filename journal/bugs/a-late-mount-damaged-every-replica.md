@@ -18,7 +18,7 @@ so nothing is acknowledged from the hidden folder afterwards. What was acknowled
 an empty folder from the unmounting of its only volume, and it must delete last.
 
 **Tests.** `TestEveryRoleExitsWhenItsDataFolderIsCovered`, `TestANodeExitsWhenItsSecondFolderIsCovered` and `TestAnInstanceStartsAgainWhenItsFolderIsCovered` run real processes, and all failed with a folder that follows its path.
-`TestMountSeeds` gives the simulation the fault. With the planted bug `folder-followed-by-its-path`, 8 of 8 seeds failed. The simulator shares the tether with the product, but not `os.Root`, which `internal/host` tests.
+`TestMountSeeds` gives the simulation the fault. With the planted bug `folder-followed-by-its-path`, 8 of 8 seeds failed. With the fix, seeds 10000 to 10999 passed. The simulator shares the tether with the product, but not `os.Root`, which `internal/host` tests.
 
 The outside script passes as soon as the unit has `RequiresMountsFor`, since it then mounts first. So I also ran a copy that always mounts late. Both passed, and so did their controls.
 

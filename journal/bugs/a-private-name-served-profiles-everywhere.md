@@ -9,6 +9,6 @@ Found by a tester of 0.7.0, a model, as public/03.
 **Fix.** A profile is served only to a connection that arrived where the name leads, or at `127.0.0.1`. Listening only there would have stopped a pod whose name does not resolve yet, and any probe or
 scraper that uses another address. So `/metrics` and the probes still answer on every interface, which the manual now says.
 
-**Test.** `TestProfilesAreServedOnlyWhereTheNameLeads`.
+**Test.** `TestProfilesAreServedOnlyWhereTheNameLeads`, which failed without the fix. The outside script and its control pass.
 
 **Cost.** One lookup of the name for each profile.

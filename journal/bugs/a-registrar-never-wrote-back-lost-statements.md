@@ -8,6 +8,6 @@ Found by a tester of 0.7.0, a model, as fringe/02.
 
 **Fix.** They do so once in each era, which ends when a log leaves the cluster file. The batcher first finishes its writes and starts none, so the journal keeps the logs' order.
 
-**Test.** `TestARunningRegistrarWritesBackWhatARecoveryLost`, which found 1 of 4 statements without the fix.
+**Test.** `TestARunningRegistrarWritesBackWhatARecoveryLost`, which found 1 of 4 statements without the fix. The outside script and its control pass.
 
 **Cost.** When a log leaves, the registrar reads the statements of unfinished cohorts again, as at a start, and phones' statements wait for that.

@@ -15,7 +15,8 @@ And five of six devices counted as nine of ten, since four were in two cohorts.
 I considered checking the brake at the replicas. They would have to tell a new receipt from one that a seal or a recovery carries, and could not count devices without the evidence.
 Refusing a key that another cohort has would not have mended cohorts that are enrolled already.
 
-**Tests.** `trial.txtar`, `TestAnEarlierProgramGetsNoDraft`, `TestADeviceInTwoCohortsCountsOnce`, `TestCountAgreesWithASet` and `TestALossVerifiesOnlyAsItWasRecorded`.
+**Tests.** `TestASealedLogThatIsLostCanLeaveTheClusterFile`, `trial.txtar`, `TestAnEarlierProgramGetsNoDraft` and `TestADeviceInTwoCohortsCountsOnce` failed with the four fixes taken out.
+`TestCountAgreesWithASet` and `TestALossVerifiesOnlyAsItWasRecorded` cover the new code. Both outside scripts and their controls pass.
 
 **Cost.** A trial that an earlier release made has no mark, and so needs `--override`. `init --lost` needs the newest log to take a write. The brake is now applied after the evidence has been fetched,
 and a receipt with several cohorts is read once more, in 8 MiB.

@@ -16,6 +16,7 @@ Found by testers of 0.7.0, all models, as restore/04, suspects/09 and cells/04.
 The guards that keep a majority of voters or of witnesses stay, since they protect updates and not copies. I did not make a starting node compare its kept revision, as one report suggests:
 with this rule no such revision can be written while the servers are stopped, and a node that slept through several sound changes must still start.
 
-**Tests.** `TestAStoppedLogLosesNoReplica`, `TestASealedLogKeepsItsLastWholeCell` and `TestAllLookupServersGoAtOnceOnlyIfTheyAreDead`.
+**Tests.** `TestAStoppedLogLosesNoReplica`, `TestASealedLogKeepsItsLastWholeCell` and `TestAllLookupServersGoAtOnceOnlyIfTheyAreDead`, which all failed with the rule taken out.
+The three outside scripts and their controls pass.
 
 **Cost.** A replica cannot be removed while the log is down, or once the voucher of a log that never started has expired. Its nodes must be started first.

@@ -183,7 +183,10 @@ func (r release) check(ctx context.Context, log *layout.Log) error {
 	case ending == operator.Ended && slices.Contains(r.lost, log.Name):
 		return r.checkLost(ctx, log)
 	case ending == operator.Ended:
-		err := r.checkRetired(ctx, log)
+		err := r.withoutLeavers(log).checkRetired(ctx, log)
+		if err != nil {
+			err = r.checkRetired(ctx, log)
+		}
 		if err == nil {
 			err = r.checkArchive(ctx, log)
 		}
@@ -209,6 +212,19 @@ func (r release) checkHoldsNoRecords(ctx context.Context, log *layout.Log) error
 		}
 	}
 	return nil
+}
+
+// withoutLeavers returns the check as it would be if the later logs that lose their cells had already gone. One may be dead for good.
+func (r release) withoutLeavers(log *layout.Log) release {
+	cluster := *r.Layout()
+	cluster.Logs = slices.Clone(cluster.Logs)
+	for i, l := range cluster.Logs {
+		if after := r.after.Log(l.Name); l != log && after != nil && len(after.Cells) == 0 {
+			cluster.Logs[i] = after
+		}
+	}
+	r.Layout = func() *layout.Cluster { return &cluster }
+	return r
 }
 
 // checkRetired also takes the word of a later log's retirement, since logs retire oldest first.

@@ -2,6 +2,7 @@ package local_test
 
 import (
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -9,6 +10,8 @@ import (
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/operator"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/kt/chain"
 )
 
 // dryInit makes every check of init on the cluster file with an edit. It has the operator's word that silent nodes are down.
@@ -46,16 +49,22 @@ func TestAStoppedLogLosesNoReplica(t *testing.T) {
 	}))
 }
 
-func TestASealedLogKeepsItsLastWholeCell(t *testing.T) {
-	r := up(t, local.Shape{Cells: 2})
-	r.must(r.AddLog(t.Context()))
+// sealOld adds a log, and moves into it.
+func (r *rig) sealOld() operator.Operator {
+	r.must(r.AddLog(r.Context()))
 	r.change(func(l *deploy.LogSpec) { l.Movers = []*deploy.NodeSpec{{Name: "ferry"}} })
 	o := operator.Operator{Host: host.OS{}, Net: r.Net(), Layout: r.Layout}
-	r.must(o.Start(t.Context(), "old", operator.Pace{}))
-	_, err := o.Await(t.Context(), "old", func(operator.Progress) {})
+	r.must(o.Start(r.Context(), "old", operator.Pace{}))
+	_, err := o.Await(r.Context(), "old", func(operator.Progress) {})
 	r.must(err)
-	_, err = o.SealNow(t.Context(), "old")
+	_, err = o.SealNow(r.Context(), "old")
 	r.must(err)
+	return o
+}
+
+func TestASealedLogKeepsItsLastWholeCell(t *testing.T) {
+	r := up(t, local.Shape{Cells: 2})
+	r.sealOld()
 	r.must(r.Stop(t.Context(), "old-seq-1", "old-witness-1", "ferry"))
 	r.change(func(l *deploy.LogSpec) { l.Sealed, l.Sequencers, l.Witnesses, l.Movers = true, nil, nil, nil })
 	r.must(r.Wipe("old-b-1"))
@@ -77,4 +86,28 @@ func TestAllLookupServersGoAtOnceOnlyIfTheyAreDead(t *testing.T) {
 	r.must(r.dryInit(renamed))
 	r.must(r.Stop(t.Context(), "old-a-1"))
 	r.initRefuses(unshown, renamed)
+}
+
+func TestARetiredLogGoesTogetherWithItsDeadSuccessor(t *testing.T) {
+	r := up(t, local.Shape{Cells: 1})
+	o := r.sealOld()
+	r.must(r.AddLog(t.Context()))
+	r.settle()
+	old, last := r.Layout().Logs[0].ID(), r.Layout().Logs[2]
+	final, err := o.Read(t.Context(), "new", chain.TopicFinal.Label(old))
+	r.must(err)
+	retired := protocol.RecordItem("", old, []byte("retired"))
+	retired.Label = slices.Concat([]byte(protocol.RegistrarPrefix+"retired-1/"), old[:], make([]byte, 4))
+	_, err = o.Put(t.Context(), last.Name, protocol.Record, []protocol.Item{ // as a recovery leaves them
+		retired, protocol.RecordItem(chain.TopicFinal, old, final), protocol.RecordItem(chain.TopicRecovery, last.ID(), []byte("a notice")),
+	})
+	r.must(err)
+	r.must(r.Stop(t.Context(), "old-a-1", "new-a-1"))
+	spec, err := deploy.ReadSpec(filepath.Join(r.Dir, "local.toml"))
+	r.must(err)
+	for _, l := range spec.Logs[:2] {
+		l.Sealed, l.Sequencers, l.Cells, l.Movers, l.Witnesses = true, nil, nil, nil, nil
+	}
+	_, err = deploy.DryRun(r.Dir, spec, deploy.Options{AskLogs: true})
+	r.must(err)
 }
