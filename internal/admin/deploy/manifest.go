@@ -40,13 +40,14 @@ type manifest struct {
 }
 
 // The second format has shared lookup servers or regions. Release 0.5.0 would misread the instances of the one, and misplace
-// records among the other, and so must refuse the file. The third has lookup cells, for which 0.6.1 would send phones to the voters.
+// records among the other, and so must refuse the file. The third has what 0.6.1 would misread, or drop when it rewrites the file:
+// lookup cells, signers, and the former witnesses and servers.
 const manifestFormat, sharingManifestFormat, cellsManifestFormat = "keyferry cluster 1", "keyferry cluster 2", "keyferry cluster 3"
 
 func (m *manifest) format() string {
 	switch {
 	case m.Layout == nil:
-	case slices.ContainsFunc(m.Layout.Logs, func(l *layout.Log) bool { return l != nil && len(l.LookupCells()) > 0 }):
+	case len(m.Signers) > 0, slices.ContainsFunc(m.Layout.Logs, needsThirdFormat):
 		return cellsManifestFormat
 	case needsSecondFormat(m.Layout):
 		return sharingManifestFormat
@@ -55,6 +56,10 @@ func (m *manifest) format() string {
 }
 
 func needsSecondFormat(c *layout.Cluster) bool { return len(c.Lookups) > 0 || len(c.Regions()) > 0 }
+
+func needsThirdFormat(l *layout.Log) bool {
+	return l != nil && len(l.LookupCells())+len(l.FormerWitnesses)+len(l.FormerServers) > 0
+}
 
 func (*manifest) formats() []string {
 	return []string{manifestFormat, sharingManifestFormat, cellsManifestFormat}
