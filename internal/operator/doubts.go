@@ -16,8 +16,9 @@ import (
 // each such copy keeps its commitment, since a copy keeps its opening. Phones then warn of it in the new log as they did in the old.
 
 const (
-	doubtsAtOnce   = 64  // reads
-	doubtsPerBatch = 256 // records of up to 2 KB
+	doubtsAtOnce        = 64  // reads
+	doubtsPerBatch      = 256 // records of up to 2 KB
+	doubtsBatchesAtOnce = 48  // since each waits for a head
 )
 
 // Doubts is a recovery's list, as some log holds it.
@@ -67,10 +68,6 @@ func (o Operator) carryDoubts(ctx context.Context, logs Pair) error {
 	if err != nil {
 		return err
 	}
-	for batch := range slices.Chunk(d.Records, doubtsPerBatch) {
-		if err := o.record(ctx, logs.To, protocol.Record, batch...); err != nil {
-			return err
-		}
-	}
-	return nil
+	batches := slices.Collect(slices.Chunk(d.Records, doubtsPerBatch))
+	return host.Each(o.Host, len(batches), doubtsBatchesAtOnce, func(i int) error { return o.record(ctx, logs.To, protocol.Record, batches[i]...) })
 }

@@ -175,7 +175,7 @@ func (r *Recovery) listDoubts(ctx context.Context, plan *plan, p *progress) erro
 
 // markAll is putAll for the intents that release 0.6.0 cannot read.
 func (r *Recovery) markAll(ctx context.Context, intent protocol.Intent, items []protocol.Item, p *progress, each func(protocol.Item, protocol.PutResult)) error {
-	err := r.putAll(ctx, intent, items, p, each)
+	err := r.putAll(ctx, "marking the values that are in doubt", intent, items, p, each)
 	if api.Is(err, api.Invalid) {
 		return fmt.Errorf("%w. If a replica of log %q runs an earlier release, upgrade it and run this again", err, r.Target.Name)
 	}
@@ -189,7 +189,7 @@ func (r *Recovery) recordDoubts(ctx context.Context, commitments []kt.Hash, p *p
 		records = append(records, protocol.Item{Label: label, Value: chain.Value{Kind: chain.KindRecord, Bytes: record}.Encode()})
 	})
 	differs := false
-	err := r.putAll(ctx, protocol.Record, records, p, func(_ protocol.Item, result protocol.PutResult) {
+	err := r.putAll(ctx, "listing the values that are in doubt", protocol.Record, records, p, func(_ protocol.Item, result protocol.PutResult) {
 		differs = differs || result.Outcome != protocol.Saved
 	})
 	if err != nil || !differs {

@@ -222,21 +222,38 @@ func (s *source) collect(possible bool, pick func(survivor, []byte, *store.Recor
 	return items, err
 }
 
-// putAll writes any number of items, one batch after another.
-func (r *Recovery) putAll(ctx context.Context, intent protocol.Intent, items []protocol.Item, p *progress, each func(protocol.Item, protocol.PutResult)) error {
-	for len(items) > 0 {
+// putAll writes any number of items, in batches that go side by side. It shows each the results in the items' order.
+func (r *Recovery) putAll(ctx context.Context, step string, intent protocol.Intent, items []protocol.Item, p *progress, each func(protocol.Item, protocol.PutResult)) error {
+	var batches [][]protocol.Item
+	for rest := items; len(rest) > 0; {
 		count, size := 0, 0
-		for ; count < min(len(items), batchItems) && size < batchBytes; count++ {
-			size += len(items[count].Label) + len(items[count].Value)
+		for ; count < min(len(rest), batchItems) && size < batchBytes; count++ {
+			size += len(rest[count].Label) + len(rest[count].Value)
 		}
-		results, err := r.put(ctx, intent, items[:count])
-		if err != nil {
-			return err
+		batches, rest = append(batches, rest[:count]), rest[count:]
+	}
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	var mu sync.Mutex
+	results, done := make([]*protocol.PutResults, len(batches)), 0
+	_ = host.Each(r.Host, len(batches), inFlight, func(i int) (err error) { // the first failure is the cause
+		if results[i], err = r.put(ctx, intent, batches[i]); err != nil {
+			fail(err)
+			return nil
 		}
-		for i, result := range results.Each {
-			each(items[i], result)
+		mu.Lock()
+		defer mu.Unlock()
+		done, p.filledBy = done+len(batches[i]), max(p.filledBy, results[i].Size)
+		r.Progress(step, uint64(done), uint64(len(items)))
+		return nil
+	})
+	if err := context.Cause(ctx); err != nil {
+		return err
+	}
+	for i, batch := range batches {
+		for j, result := range results[i].Each {
+			each(batch[j], result)
 		}
-		p.filledBy, items = max(p.filledBy, results.Size), items[count:]
 	}
 	return nil
 }

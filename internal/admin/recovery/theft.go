@@ -50,6 +50,7 @@ func (r *Recovery) findUntrusted(ctx context.Context, plan *plan, s *source, p *
 // It takes the revision of each unmoved label back to the one that the fill would have copied, even if the value is the same.
 func (r *Recovery) findChanged(ctx context.Context, s *source, p *progress) (labels [][]byte, failure error) {
 	var copies []protocol.Item
+	held := 0 // bytes, in those
 	compare := func() {
 		if failure == nil {
 			failure = r.markAll(ctx, protocol.Distrust, copies, p, func(item protocol.Item, result protocol.PutResult) {
@@ -58,7 +59,7 @@ func (r *Recovery) findChanged(ctx context.Context, s *source, p *progress) (lab
 				}
 			})
 		}
-		copies = nil
+		copies, held = nil, 0
 	}
 	err := s.eachUser(func(v survivor, label []byte, record *store.Record) {
 		if record.Tombstoned() {
@@ -67,8 +68,9 @@ func (r *Recovery) findChanged(ctx context.Context, s *source, p *progress) (lab
 		if value := r.lastValue(s, v, label, record); v.Err() == nil {
 			published := r.publicationOfCopy(s, v, label, record, !bytes.Equal(value, erasedMark))
 			copies = append(copies, protocol.Item{Label: bytes.Clone(label), Value: bytes.Clone(value), Published: published})
+			held += len(label) + len(value)
 		}
-		if len(copies) == batchItems {
+		if len(copies) == inFlight*batchItems || held >= inFlight*batchBytes {
 			compare()
 		}
 	})
