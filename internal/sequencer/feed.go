@@ -3,6 +3,7 @@ package sequencer
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
@@ -16,6 +17,8 @@ import (
 const (
 	// A trim keeps this many epochs for the cells that are a little behind. It is due at twice as many.
 	keptEpochs = 8
+	// stallTime is the time between looks at a feed that needs no trim. It is longer than any period.
+	stallTime = 10 * time.Second
 	// pageBytes ends the answer to a Pull, which always has room for one epoch.
 	pageBytes = 4 << 20
 )
@@ -33,6 +36,8 @@ type feed struct {
 
 	erasedBy kt.Size // the last epoch that erases a value
 	halted   bool
+	// lookedAt is the log's size at the last call of noteStall, and stalledAt the last size at which that reported a stall.
+	lookedAt, stalledAt kt.Size
 }
 
 type ended struct {
@@ -69,20 +74,34 @@ func (f *feed) halt() { f.change(func() { f.halted = true }) }
 
 func (f *feed) addHead(head *epoch.Head) { f.change(func() { f.heads = append(f.heads, head) }) }
 
+// noteStall reports, once for each stall, that no head has come since the last call, and that the files may still hold an erased value.
+func (f *feed) noteStall() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	size, before := f.size(), f.lookedAt
+	if f.lookedAt = size; size != before || size == f.stalledAt || f.erasedBy == 0 || f.erasedBy+2*keptEpochs <= f.start.Epochs {
+		return false
+	}
+	f.stalledAt = size
+	return true
+}
+
+func (f *feed) size() kt.Size { return f.start.Heads + kt.Size(len(f.heads)) }
+
 // trim drops the start of the feed if that is due, and returns the checkpoint where it now begins.
 func (f *feed) trim() *checkpoint {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	// A sealed log keeps only its final head, since no later epoch would push the last values out.
 	sealed := len(f.heads) > 0 && f.heads[len(f.heads)-1].Final
-	// Nor would one in a halted log, which keeps all that follows its last erasure for the cells that may lack it.
-	erases := func() bool { return f.halted && f.start.Epochs < f.erasedBy }
+	// Nor would one in a halted or stalled log, which keeps all that follows its last erasure for the cells that may lack it.
+	erases := func() bool { return (f.halted || f.stalledAt == f.size()) && f.start.Epochs < f.erasedBy }
 	if !sealed && !erases() && len(f.ended) < 2*keptEpochs && weigh(f.ended) < 2*f.keptBytes {
 		return nil
 	}
 	var cut *checkpoint
 	for (sealed || erases()) && len(f.ended) > 0 || len(f.ended) > keptEpochs || weigh(f.ended) > f.keptBytes {
-		if f.start.Epochs >= f.start.Heads+kt.Size(len(f.heads)) {
+		if f.start.Epochs >= f.size() {
 			break // the first epoch awaits its head
 		}
 		cut = f.ended[0].after

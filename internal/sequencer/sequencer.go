@@ -8,6 +8,7 @@ package sequencer
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -208,7 +209,13 @@ func (s *sequencer) keepTrimming(ctx context.Context) error {
 			halted, cut = s.machine.view().halted != "", s.machine.feed.trim()
 			return cut != nil || halted && !heeded
 		}
-		if err := s.machine.feed.grown.Until(ctx, s.env.Host, host.Forever, due); err != nil {
+		err := s.machine.feed.grown.Until(ctx, s.env.Host, stallTime, due)
+		stalled := errors.Is(err, host.ErrTimeout) && s.machine.feed.noteStall()
+		if stalled {
+			cut = s.machine.feed.trim()
+		} else if errors.Is(err, host.ErrTimeout) {
+			continue
+		} else if err != nil {
 			return err
 		}
 		if cut != nil {
@@ -216,7 +223,7 @@ func (s *sequencer) keepTrimming(ctx context.Context) error {
 				return fmt.Errorf("trimming the Raft log: %w", err)
 			}
 		}
-		if halted || cut.state.Last().Final { // no later trim will come
+		if halted || stalled || cut.state.Last().Final { // no later trim may come
 			s.node.Purge()
 		}
 	}
