@@ -60,6 +60,12 @@ var Clearing = []Bug{
 	{"unrecorded-voters", []Edit{
 		{"internal/sequencer/voters.go", "g.Started && change.Changes(g)", "false && change.Changes(g)"},
 	}},
+	{"outvoted-phone", []Edit{
+		{"internal/serve/lease/decide.go", "return sent.IsZero() || ", "return true || "},
+	}},
+	{"forgotten-server", []Edit{
+		{"internal/sequencer/state/state.go", "append(Listed(log), named(log.FormerServers)...)", "Listed(log)"},
+	}},
 }
 
 // Overlay writes the edited files to dir, and returns the file to give to -overlay.

@@ -29,6 +29,8 @@ var symptoms = map[string]*regexp.Regexp{
 	"ignored-horizon":         oldValue,
 	"unenrolled-leaseholder":  oldValue,
 	"unrecorded-voters":       oldValue,
+	"outvoted-phone":          oldValue,
+	"forgotten-server":        oldValue,
 
 	"unchanged-value-keeps-no-revision": lateRow,
 	"move-drops-the-revision":           lateRow,
@@ -80,7 +82,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			case lateRow:
 				run = "^TestPublishSeeds$"
 			case oldValue:
-				run = "^Test(ThawedSeeds|AMoveWaitsFor.*|FormerVoters.*)$"
+				run = "^Test(ThawedSeeds|ReplacedFrozenSeeds|RemovedAndReseededSeeds|AMoveWaitsFor.*|FormerVoters.*)$"
 			case revivedValue:
 				run = "^TestHurriedLabelSeeds$"
 			case mixedVolumes:
