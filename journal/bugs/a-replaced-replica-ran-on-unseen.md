@@ -1,0 +1,20 @@
+# A replaced replica ran on unseen
+
+The manual admitted it, and the tester of the suspects, a model, showed it as suspects/04. Class 1.
+
+**How it showed.** A sealed log's replica was replaced while its earlier process ran. Nothing stopped or named that process. Once it was cut off, `erase` exited with 0 and the value stayed on its disk.
+
+**Cause.** Only sequencers told two processes apart, and only for voters. A running log's followers had the same gap.
+
+**Fix.** A replica that has no vote asks a few replicas of its log, and of the last log if its own is sealed, which process they find at its listed address. It exits and marks its folder if a peer finds another, and that peer has later files with
+another address, or once found this process there. A peer with old files or an old name server therefore stops no replacement. The peer dials only when the address or the asking process has changed.
+
+**What is left.** A lookup server does not ask, since a shared one runs many logs in one process, and would need another way to stop. Nor does a lost machine exit if it boots again under a host name that now leads to its replacement, because
+it cannot tell that from being the replacement while names are stale. A process that has exited still has its values on disk, so the operator must wipe it as before.
+
+**What failed.** Voters asked too at first, so that their peers would know them by the seal. `TestFeedsCopiesAndPhonesRequestsStayInTheirRegion` caught those calls crossing regions. A voter's having joined now stands for that.
+
+**Cost.** Up to eight small calls every 5 s from each such replica.
+
+**Tests.** `TestAReplicaWithNoVoteStopsOnceItIsReplacedElsewhere`, `TestPeersWithOldFilesStopNoReplacement` and `TestASealedLogsReplicaStopsOnceItsCloneHasItsAddress` fail without the fix.
+The last had been replaced by a weaker test, and is back as it was. [The seeds and cases](../leases-after-the-fixes.md) are listed together.
