@@ -15,7 +15,7 @@ A donor of 0.7.0 does not know the call, so during a roll the copy stays and the
 The other places that remove a partition, the two hand-overs and `dropStray`, already asked for a vouch.
 
 **Tests.** `TestARepairWithNoRoomKeepsTheLastSoundCopy` failed without the fix. `TestLastCopySeeds` gives the simulation the fault, and caught the planted bug `donors-word-is-taken` in at least 6 of the first 20 seeds.
-With the fix, seeds 10000 to 10999 passed. A seed whose disk is too small to begin the copy meets no damage, as 8 of the first 12 did not.
+With the fix, seeds 10000 to 10999 passed, and 10000 to 10099 of `TestDiskSeeds` and `TestReshardSeeds`. A seed whose disk is too small to begin the copy meets no damage, as 8 of the first 12 did not.
 The outside script and its control pass.
 
 **Cost.** The donor reads and hashes the partitions once, and only when a repair has run out of room.
