@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/erasurelog"
 	"keyferry.example/keyferry/internal/admin/importer"
@@ -128,7 +129,7 @@ func (a *app) erase(ctx context.Context, f *deploy.Folder, labels [][]byte, subj
 	} else if failure != nil {
 		return failure
 	} else if kept >= 0 && !o.sparingLater {
-		return fmt.Errorf("this repeated an earlier erasure, so it kept the value that has just been saved under %q. %s", labels[kept], eraseAnew)
+		return api.Errorf(api.Unfinished, "the erasure kept a value that was saved under %q while it ran. %s", labels[kept], eraseAnew)
 	}
 	return checkKnownAfter(labels, erasure.Known, unchecked)
 }

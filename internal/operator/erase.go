@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"slices"
 	"sort"
-	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
@@ -25,7 +24,6 @@ const (
 	// A batch of erasures waits for a head, so a few are in flight at once.
 	erasuresAtOnce = 4
 	confirmsAtOnce = 256
-	sizeLimit      = time.Second
 )
 
 // Erasure is what came of erasing some labels.
@@ -61,25 +59,11 @@ type LogErasure struct {
 // Erase destroys the labels' values and openings in every log, sealed or not, and asks each replica
 // to confirm that. It does all that it can, and fails unless every replica has confirmed.
 func (o Operator) Erase(ctx context.Context, labels ...[]byte) (Erasure, error) {
-	return o.EraseSparing(ctx, labels, nil)
+	return o.EraseWithin(ctx, labels, Extent{})
 }
 
-// Spared says, by label, which values an erasure is to keep.
-type Spared map[string]Sparing
-
-// Sparing keeps the last value that a label has in each of some logs when the erasure arrives there.
-type Sparing struct {
-	Logs []string
-	// Unless has the openings of values that are destroyed even if they are the last. A mover's copy keeps its value's
-	// opening, and a new save of the same bytes has another.
-	Unless []kt.Opening
-	// Sealed has the sealed logs that hold the kept value too, each with its last head before that value. Such a log can only
-	// erase the whole label. But the erasure's record ends at that head, so a recovery from a backup of the log keeps the value.
-	Sealed map[string]protocol.Moment
-}
-
-// EraseSparing is Erase, but for the spared values.
-func (o Operator) EraseSparing(ctx context.Context, labels [][]byte, spared Spared) (Erasure, error) {
+// EraseWithin is Erase, but for the values beyond an extent.
+func (o Operator) EraseWithin(ctx context.Context, labels [][]byte, extent Extent) (Erasure, error) {
 	erasure := Erasure{Known: make([]bool, len(labels)), Kept: make([]bool, len(labels)), Emptied: map[string][]protocol.Moment{}}
 	var errs []error
 	// Oldest first: once a log has erased a value, no mover can carry it to the next.
@@ -91,7 +75,7 @@ func (o Operator) EraseSparing(ctx context.Context, labels [][]byte, spared Spar
 			report.From, err = o.freshSize(ctx, log)
 		}
 		if err == nil {
-			size, err = o.eraseIn(ctx, log, labels, spared, marked, &erasure)
+			size, err = o.eraseIn(ctx, log, labels, extent, marked, &erasure)
 		}
 		if err != nil {
 			report.Failure = err.Error()
@@ -120,25 +104,6 @@ func (o Operator) EraseSparing(ctx context.Context, labels [][]byte, spared Spar
 		}
 	}
 	return erasure, errors.Join(errs...)
-}
-
-// LatestSizes returns the size of each log that has replicas, by name. It is zero if the log's leader does not say at once.
-func (o Operator) LatestSizes(ctx context.Context) map[string]kt.Size {
-	logs := o.standing()
-	each, sizes := make([]kt.Size, len(logs)), map[string]kt.Size{}
-	_ = host.Each(o.Host, len(logs), len(logs), func(i int) error { // silence is an answer
-		state, err := Race(ctx, o.Host, layout.Names(logs[i].Sequencers), 0, func(ctx context.Context, sequencer string) (*protocol.Move, error) {
-			return protocol.Sweep.Call(ctx, o.Net, sequencer, &protocol.Swept{}, sizeLimit)
-		})
-		if err == nil {
-			each[i] = state.Size
-		}
-		return nil
-	})
-	for i, log := range logs {
-		sizes[log.Name] = each[i]
-	}
-	return sizes
 }
 
 // Unsent returns the outcome of an erasure that was sent to no log.
@@ -213,8 +178,8 @@ func (o Operator) checkSuccessorKnown(ctx context.Context, log *layout.Log) erro
 }
 
 // eraseIn commits the erasure for one log, and returns a size from which its replicas heed it.
-func (o Operator) eraseIn(ctx context.Context, log *layout.Log, labels [][]byte, spared Spared, mark bool, erasure *Erasure) (size kt.Size, err error) {
-	results, err := o.putErasures(ctx, log, labels, spared, mark)
+func (o Operator) eraseIn(ctx context.Context, log *layout.Log, labels [][]byte, extent Extent, mark bool, erasure *Erasure) (size kt.Size, err error) {
+	results, err := o.putErasures(ctx, log, labels, extent, mark)
 	if err != nil {
 		return 0, o.blameFrozen(ctx, log, err)
 	}
@@ -222,7 +187,7 @@ func (o Operator) eraseIn(ctx context.Context, log *layout.Log, labels [][]byte,
 	for i, result := range results.Each {
 		erasure.Known[i] = erasure.Known[i] || result.Outcome != protocol.Absent
 		erasure.Kept[i] = erasure.Kept[i] || result.Outcome == protocol.Present
-		erasure.Emptied[log.Name] = append(erasure.Emptied[log.Name], cmp.Or(spared[string(labels[i])].Sealed[log.Name], result.Emptied))
+		erasure.Emptied[log.Name] = append(erasure.Emptied[log.Name], cmp.Or(extent.Spared[string(labels[i])].Sealed[log.Name], result.Emptied))
 		if result.Outcome == protocol.Refused {
 			tooLate = append(tooLate, labels[i])
 		}
@@ -237,7 +202,7 @@ func (o Operator) eraseIn(ctx context.Context, log *layout.Log, labels [][]byte,
 
 // putErasures is Put for any number of labels. It stops at the first batch that fails.
 // With mark, even a label that has no value gets a version, which refuses the published rows that are on their way.
-func (o Operator) putErasures(ctx context.Context, log *layout.Log, labels [][]byte, spared Spared, mark bool) (all protocol.PutResults, err error) {
+func (o Operator) putErasures(ctx context.Context, log *layout.Log, labels [][]byte, extent Extent, mark bool) (all protocol.PutResults, err error) {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	batches := slices.Collect(slices.Chunk(labels, protocol.MaxErasures))
@@ -250,7 +215,7 @@ func (o Operator) putErasures(ctx context.Context, log *layout.Log, labels [][]b
 				rand.Read(items[k].Opening[:]) // by which a replica tells a repeat of this call from another erasure
 			}
 		}
-		results[i], err = o.putBatch(ctx, log, items, spared)
+		results[i], err = o.eraseBatch(ctx, log, items, extent)
 		if err != nil {
 			stop(err)
 		}
@@ -269,43 +234,6 @@ func (o Operator) putErasures(ctx context.Context, log *layout.Log, labels [][]b
 	}
 	for _, r := range results {
 		all.Size, all.Each = max(all.Size, r.Size), append(all.Each, r.Each...)
-	}
-	return all, nil
-}
-
-// putBatch puts one batch. A spared label is never protocol.Refused, which would get all its values withheld.
-func (o Operator) putBatch(ctx context.Context, log *layout.Log, items []protocol.Item, spared Spared) (*protocol.PutResults, error) {
-	all := &protocol.PutResults{Each: make([]protocol.PutResult, len(items))}
-	for _, intent := range []protocol.Intent{protocol.EraseAgain, protocol.Erase} {
-		var places []int
-		var chosen []protocol.Item
-		for i, item := range items {
-			sparing := spared[string(item.Label)]
-			spares := slices.Contains(sparing.Logs, log.Name)
-			if spares {
-				for _, opening := range sparing.Unless {
-					item.Value = append(item.Value, opening[:]...)
-				}
-			}
-			if spares == (intent == protocol.EraseAgain) {
-				places, chosen = append(places, i), append(chosen, item)
-			}
-		}
-		if len(chosen) == 0 {
-			continue
-		}
-		results, err := o.Put(ctx, log.Name, intent, chosen)
-		if intent == protocol.EraseAgain && api.Is(err, api.Invalid) {
-			return nil, fmt.Errorf("to repeat an erasure, its replicas must run this release: %w", err)
-		} else if err != nil {
-			return nil, err
-		}
-		all.Size = max(all.Size, results.Size)
-		for k, i := range places {
-			if all.Each[i] = results.Each[k]; intent == protocol.EraseAgain && all.Each[i].Outcome == protocol.Refused {
-				return nil, api.Errorf(api.Unfinished, "it has just been sealed, and can no longer spare a value")
-			}
-		}
 	}
 	return all, nil
 }

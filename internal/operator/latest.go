@@ -12,6 +12,11 @@ import (
 
 // Greatest returns the greatest version of each label in one log, which may be sealed.
 func (o Operator) Greatest(ctx context.Context, log *layout.Log, labels ...[]byte) ([]*kt.Found, error) {
+	return o.greatestFrom(ctx, log, 0, labels)
+}
+
+// greatestFrom is Greatest at a head of at least some size.
+func (o Operator) greatestFrom(ctx context.Context, log *layout.Log, size kt.Size, labels [][]byte) ([]*kt.Found, error) {
 	verifier, err := kt.NewVerifier(log.Config(), nil)
 	if err != nil {
 		return nil, err
@@ -21,7 +26,7 @@ func (o Operator) Greatest(ctx context.Context, log *layout.Log, labels ...[]byt
 	found := make([]*kt.Found, len(labels))
 	_ = host.Each(o.Host, len(labels), questionsAtOnce, func(i int) error { // the first failure is the cause
 		search := kt.SearchRequest{Label: labels[i]}
-		question := protocol.Question{Request: api.Request{Op: api.OpSearch, Body: search.Encode()}}
+		question := protocol.Question{Request: api.Request{Op: api.OpSearch, Body: search.Encode(), MinSize: size}}
 		answer, err := insist(ctx, o, func() (*protocol.Answer, error) {
 			return ToAny(ctx, o.Net, protocol.Ask, InTurn(log.Cells, Draw()), &question, ReadLimit)
 		})

@@ -65,6 +65,11 @@ func checkItem(intent protocol.Intent, item *protocol.Item) error {
 		return query.CheckValue(item.Value, chain.KindUser, chain.KindErased)
 	case protocol.Tombstone:
 		return query.CheckValue(item.Value, chain.KindTombstone)
+	case protocol.EraseSince:
+		if len(item.Value) != 8 {
+			return api.Errorf(api.Invalid, "an erasure's starting size has 8 bytes")
+		}
+		return nil
 	case protocol.Erase, protocol.EraseAgain, protocol.Precompute, protocol.Distrust, protocol.Doubt:
 		return nil
 	default:
@@ -204,8 +209,10 @@ func (p put) rule(s *labelAtHead) *write.Draft {
 	switch p.intent {
 	case protocol.Tombstone:
 		return p.tombstone(s)
-	case protocol.Erase, protocol.EraseAgain:
-		if kept, spares := p.spares(s); spares {
+	case protocol.Erase, protocol.EraseAgain, protocol.EraseSince:
+		if outcome, is := p.overtaken(s); is {
+			return p.end(s, outcome)
+		} else if kept, spares := p.spares(s); spares {
 			return p.spare(s, kept)
 		} else if p.opening != (kt.Opening{}) {
 			return p.eraseAndBar(s)

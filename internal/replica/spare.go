@@ -2,13 +2,39 @@ package replica
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/model/write"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
 )
+
+// overtaken reports whether an EraseSince is to leave a label alone, since it has a value that may follow the erasure's first mark.
+// Every attempt that completes leaves a mark where the label lives, and a move or a recovery leaves the marks behind.
+// So a value is sure to precede them all only if the label was here at the starting size, and has had no mark since.
+func (p put) overtaken(s *labelAtHead) (protocol.Outcome, bool) {
+	if p.intent != protocol.EraseSince {
+		return 0, false
+	}
+	since, saved := kt.Size(binary.BigEndian.Uint64(p.value)), false
+	for next := kt.Version(s.Count()); next > 0; next-- {
+		opening, stored, opens := s.Value(next - 1)
+		value, _ := chain.ParseValue(stored)
+		switch {
+		case s.Position(next-1).Size() <= since:
+			return 0, false
+		case opens && value.Kind == chain.KindErased && opening == p.opening: // this very call has destroyed all that came before
+			return protocol.Saved, saved
+		case !opens, value.Kind == chain.KindErased:
+			return protocol.Differs, saved
+		}
+		saved = saved || value.Kind == chain.KindUser
+	}
+	return protocol.Differs, saved
+}
 
 // spares returns the version that an EraseAgain keeps: the label's last, or if that is a tombstone, the one that was moved.
 func (p put) spares(s *labelAtHead) (kept kt.Version, _ bool) {

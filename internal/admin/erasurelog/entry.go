@@ -50,8 +50,12 @@ type Entry struct {
 	IncludingLater bool `json:"including_later,omitempty"`
 	// Unsure says that too few nodes answered to show whether it repeats an earlier erasure.
 	Unsure bool `json:"unsure,omitempty"`
-	// Sizes has each log's size when the command began, or zero if the log did not say.
+	// Starts has a head that each log had when the command began. Releases up to 0.7.0 recorded none.
+	Starts map[string]operator.Start `json:"starts,omitempty"`
+	// Sizes has the sizes of those heads that were the latest, and zero for the other logs. Release 0.7.0 recorded and reads only this.
 	Sizes map[string]kt.Size `json:"sizes,omitempty"`
+	// Follows has the IDs of the incomplete erasures of its labels that were on record when the command began.
+	Follows []string `json:"follows,omitempty"`
 	// Withdrawn is only in a listing, and says that the operator has given the erasure up.
 	Withdrawn bool `json:"withdrawn,omitempty"`
 
@@ -92,10 +96,12 @@ func (f *Folder) startErasure(labels [][]byte, spared operator.Spared, e *Entry,
 	return e, f.saveErasureEntry(e)
 }
 
+// beforeEverything is where a repeat ends in a log that spares a label, until that log has taken it.
+var beforeEverything = protocol.Moment{Time: 1}
+
 // noteSpared makes the entry cover no version of a label in the logs that spare it, so that no recovery destroys a spared value
 // even if the command is killed. Each log that takes the erasure then says where it ends, which is before any such value.
 func (e *Entry) noteSpared(labels [][]byte, spared operator.Spared) {
-	beforeEverything := protocol.Moment{Time: 1}
 	ends := map[string]map[int]protocol.Moment{}
 	note := func(log string, place int, at protocol.Moment) {
 		if ends[log] == nil {

@@ -2,14 +2,11 @@ package erasurelog
 
 import (
 	"bytes"
-	"cmp"
 	"maps"
 	"slices"
-	"time"
 
 	"keyferry.example/keyferry/internal/admin/recovery"
 	"keyferry.example/keyferry/internal/operator"
-	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -23,6 +20,7 @@ type Index struct {
 	bases     []recovery.Basis
 	vouches   []recovery.Vouch
 	suspects  []string // the IDs of the entries that a thief may have made
+	logs      []string // the names of the directory's logs, oldest first
 }
 
 // withdrawal says who has given an erasure up. A thief's withdrawal stays in the set for good, so only this folder's own
@@ -122,9 +120,7 @@ func (x *Index) mentions(label []byte) (entries []mention) {
 }
 
 // naming returns the erasures that named a label, and that this folder has not withdrawn.
-func (x *Index) naming(label []byte) []mention {
-	return slices.DeleteFunc(x.mentions(label), func(e mention) bool { return x.withdrawn[e.ID] == withdrawnHere })
-}
+func (x *Index) naming(label []byte) []mention { return x.wanted(x.mentions(label)) }
 
 // IDs returns the ID of every erasure, oldest first.
 func (x *Index) IDs() []string { return slices.Sorted(maps.Keys(x.byID)) }
@@ -176,30 +172,6 @@ func (e *Entry) isRepeatedBy(includingLater bool, reference string) bool {
 	return !includingLater || e.Reference == reference && (e.IncludingLater || reference != "")
 }
 
-// isRedundant reports whether an incomplete erasure was meant for no more than another of a label's. That other
-// has completed, or is an earlier one that the command could not see. Release 0.6.1 recorded no sizes, and planned no repeats.
-func (e mention) isRedundant(mentions []mention) bool {
-	return !e.Complete && e.Sizes != nil && slices.ContainsFunc(mentions, func(m mention) bool {
-		return m.isRepeatedBy(e.IncludingLater, e.Reference) && (m.Complete || e.Unsure && m.Started.Before(e.Started))
-	})
-}
-
-// GivesUp implements recovery.ErasureLog.
-func (x *Index) GivesUp(log string, label []byte, entry kt.Position, added time.Time) bool {
-	mentions := x.mentions(label)
-	return slices.ContainsFunc(mentions, func(e mention) bool {
-		size, existed := e.Sizes[log]
-		switch {
-		case e.isRedundant(mentions), e.Sizes != nil && !existed:
-			return false
-		case size > 0 && e.endIn(log) == protocol.Moment{}:
-			return entry.Size() <= size
-		default:
-			return e.covers(log, entry, kt.Timestamp(added.UnixMilli()))
-		}
-	})
-}
-
 // IsComplete implements recovery.ErasureLog.
 func (x *Index) IsComplete(id string) bool { return x.byID[id] != nil && x.byID[id].Complete }
 
@@ -231,7 +203,7 @@ func (x *Index) late(mentions []mention, fills []recovery.Basis, repeats recover
 		for _, e := range mentions {
 			_, had := slices.BinarySearch(fill.Erasures, e.ID)
 			repeated := func(m mention) bool {
-				return (m.Complete || repeats == recovery.AnyRepeat) && m.repeats(e.Entry, fills[i:])
+				return (m.Complete || repeats == recovery.AnyRepeat) && x.repeats(m.Entry, e.Entry, fills[i:])
 			}
 			if !had && x.withdrawn[e.ID] == stillWanted && e.precedes(fill) && !slices.ContainsFunc(mentions, repeated) {
 				late = append(late, recovery.LateErasure{ID: e.ID, Fill: fill.Log, Started: kt.Timestamp(e.Started.UnixMilli()), EndIn: e.endIn, Redundant: e.isRedundant(mentions)})
@@ -269,89 +241,15 @@ func (e *Entry) follows(fill recovery.Basis) bool {
 
 // repeats reports whether an erasure has destroyed the copies that the first of some fills made without an earlier erasure.
 // One that did not complete counts only if its newest log took it, since the copies may have moved there.
-func (e *Entry) repeats(earlier *Entry, fills []recovery.Basis) bool {
+func (x *Index) repeats(e, earlier *Entry, fills []recovery.Basis) bool {
 	if slices.ContainsFunc(fills, e.follows) {
 		return e.Logs[len(e.Logs)-1].Failure == ""
 	}
-	return e.Complete && e.Started.After(earlier.Started) && !e.precedes(fills[0])
-}
-
-// Covers reports whether an erasure was meant for the version of a label that an entry of a log added.
-func (x *Index) Covers(log string, label []byte, entry kt.Position, added func() time.Time) bool {
-	return slices.ContainsFunc(x.naming(label), func(e mention) bool { return e.covers(log, entry, kt.Timestamp(added().UnixMilli())) })
-}
-
-// Explains implements recovery.ErasureLog.
-func (x *Index) Explains(log string, label []byte, entry kt.Position, added time.Time) bool {
-	return slices.ContainsFunc(x.mentions(label), func(e mention) bool { return e.covers(log, entry, kt.Timestamp(added.UnixMilli())) })
+	return e.Complete && x.isAfter(e, earlier) && !e.precedes(fills[0])
 }
 
 // Withholds implements recovery.ErasureLog. Such an erasure has no time in the log, since that was sealed, and yet ends sooner for the label.
 func (x *Index) Withholds(log string, label []byte, final kt.Size) bool {
 	took := func(l operator.LogErasure) bool { return l.Log == log && l.Time == 0 && l.Size == final }
 	return slices.ContainsFunc(x.naming(label), func(e mention) bool { return !e.suspect && e.endIn(log).Time > 0 && slices.ContainsFunc(e.Logs, took) })
-}
-
-// Attempts returns the IDs of the erasures that cover such a version, and whether one is known to have reached it,
-// because it completed or that log took it. The operator was told to repeat the others, and may have thought better of it.
-func (x *Index) Attempts(log string, label []byte, entry kt.Position, added time.Time) (ids []string, reached bool) {
-	for _, e := range x.naming(label) {
-		if e.covers(log, entry, kt.Timestamp(added.UnixMilli())) {
-			undisputed := !e.suspect && x.withdrawn[e.ID] == stillWanted
-			ids, reached = append(ids, e.ID), reached || undisputed && (e.Complete || e.takenBy(log, 0))
-		}
-	}
-	return ids, reached
-}
-
-// Incomplete implements recovery.ErasureLog.
-func (x *Index) Incomplete(label []byte) (ids []string) {
-	naming := x.naming(label)
-	for _, e := range naming {
-		settles := func(m mention) bool { return !m.Started.Before(e.Started) && m.Complete && !m.suspect }
-		if !slices.ContainsFunc(naming, settles) {
-			ids = append(ids, e.ID)
-		}
-	}
-	return ids
-}
-
-// takenBy reports whether a log took the erasure after it had reached a size.
-func (e *Entry) takenBy(log string, size kt.Size) bool {
-	return slices.ContainsFunc(e.Logs, func(l operator.LogErasure) bool { return l.Log == log && l.Size > size })
-}
-
-// covers holds for whatever was added before the erasure, and for nothing added after it, since positions
-// do not compare between the branches of a fork. A log that took the erasure says when that was. For any other it is
-// the earliest time on any clock, so that one which ran ahead destroys no later value.
-func (e mention) covers(log string, entry kt.Position, added kt.Timestamp) bool {
-	own, began := e.endIn(log), kt.Timestamp(e.Started.UnixMilli())
-	if e.failedInSuccessor(log) {
-		began = kt.Timestamp(e.Finished.UnixMilli())
-	}
-	for _, l := range e.Logs {
-		began = min(began, cmp.Or(l.Time, began))
-	}
-	return added < cmp.Or(own.Time, began) || entry.Size() <= own.Size && (own.Time == 0 || added == own.Time)
-}
-
-// failedInSuccessor reports whether an erasure failed in a log to which a mover could copy the value while the command ran.
-// The operator's clock then counts by when the command ended, and not by when it began.
-func (e *Entry) failedInSuccessor(log string) bool {
-	return slices.IndexFunc(e.Logs, func(l operator.LogErasure) bool { return l.Log == log && l.Failure != "" }) > 0
-}
-
-// endIn returns the head at which a log had erased the label, or zero if it did not take the erasure.
-func (e mention) endIn(log string) (end protocol.Moment) {
-	for _, l := range e.Logs {
-		if l.Log == log {
-			end = protocol.Moment{Size: l.Size, Time: l.Time}
-		}
-	}
-	for _, part := range e.Sooner {
-		if _, found := slices.BinarySearch(part.Labels, e.place); found && part.Log == log {
-			end = part.Moment
-		}
-	}
-	return end
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -46,10 +45,9 @@ type Log struct {
 	folder   *Folder
 	operator operator.Operator
 	gathered *erasures.Set
-	partial  bool // the nodes that answered may lack some erasures
+	partial  bool                      // the nodes that answered may lack some erasures
+	starts   map[string]operator.Start // from before the index was read, if Begin read it
 }
-
-var errUnread = api.Errorf(api.Unavailable, "too few nodes answered when the record of erasures was read, so this may repeat an erasure, and was only recorded")
 
 // Open returns the record as an operator reaches it from this folder.
 func (f *Folder) Open(o operator.Operator) *Log {
@@ -58,50 +56,6 @@ func (f *Folder) Open(o operator.Operator) *Log {
 
 func (t *Log) peers() erasures.Peers {
 	return erasures.Peers{Host: t.operator.Host, Net: t.operator.Net}
-}
-
-// Erase erases labels in every log, and succeeds once the servers have purged them, check has passed, and the keepers have confirmed the record.
-// It returns no entry if the erasure could not be recorded in the folder, and so never began.
-func (t *Log) Erase(ctx context.Context, labels [][]byte, reference string, check func(context.Context) error) (*Entry, operator.Erasure, error) {
-	known := &Entry{Reference: reference, IncludingLater: t.IncludingLater, Unsure: t.partial, Sizes: t.operator.LatestSizes(ctx)}
-	entry, err := t.folder.startErasure(labels, t.Spared, known, t.operator.Host.Now())
-	if err != nil {
-		return nil, operator.Erasure{}, fmt.Errorf("the erasure log: %w (nothing was erased)", err)
-	}
-	// If this command is killed, a recovery from any folder asks about the erasure. A silent keeper does not stop it.
-	t.offer(ctx, entry)
-	erasure, failure := t.send(ctx, labels)
-	if failure = errors.Join(failure, t.operator.Purge(ctx, &erasure)); failure == nil {
-		failure = check(ctx)
-	}
-	purged := t.operator.Host.Uptime()
-	if err := t.folder.finishErasure(entry, erasure, failure == nil, t.operator.Host.Now()); err != nil {
-		return entry, erasure, errors.Join(failure, fmt.Errorf("the erasure log lacks the outcome: %w", err))
-	}
-	if failure != nil {
-		t.offer(ctx, entry)
-		return entry, erasure, failure
-	}
-	if _, err := os.Stat(t.path(sharedMark)); err != nil {
-		_ = t.Share(ctx) // a damaged entry of another erasure must not fail this one, and the next tries again
-	}
-	set, err := t.setOf(entry)
-	if err == nil {
-		err = t.confirm(ctx, set, t.peers().Send)
-	}
-	// A wait for the keepers is most often for a replica that was down, and that may have come back with an old disk.
-	if err == nil && t.operator.Host.Uptime()-purged > time.Second {
-		err = t.operator.Purge(ctx, &erasure)
-	}
-	return entry, erasure, err
-}
-
-// send holds an erasure back if the record could not be read whole, since a log that has come back since would destroy a later value.
-func (t *Log) send(ctx context.Context, labels [][]byte) (operator.Erasure, error) {
-	if t.partial {
-		return t.operator.Unsent(errUnread), errUnread
-	}
-	return t.operator.EraseSparing(ctx, labels, t.Spared)
 }
 
 func (t *Log) setOf(e *Entry) (*erasures.Set, error) {
@@ -247,6 +201,9 @@ func (t *Log) addOthers(ctx context.Context, folders []host.Disk, stolen bool) (
 	})
 	if err != nil {
 		return false, err
+	}
+	for _, log := range cluster.Logs {
+		index.logs = append(index.logs, log.Name)
 	}
 	t.Index = index
 	return whole, ctx.Err()

@@ -67,7 +67,8 @@ func TestAClockThatRanAheadErasesNothingInALaterLog(t *testing.T) {
 	now, ahead := time.Now(), time.Now().Add(24*time.Hour)
 	for _, c := range []struct{ operator, log time.Time }{{now, ahead}, {ahead, now}} {
 		e := mention{Entry: &Entry{Started: c.operator, Logs: []operator.LogErasure{{Log: "old", Size: 7, Time: kt.Timestamp(c.log.UnixMilli())}}}}
-		if e.covers("new", 0, kt.Timestamp(now.Add(time.Hour).UnixMilli())) || !e.covers("earlier", 9, kt.Timestamp(now.Add(-time.Hour).UnixMilli())) {
+		covers := func(v version) bool { return new(Index).judge(e, nil, v) >= perhapsInside }
+		if covers(versionAt("new", 0, now.Add(time.Hour))) || !covers(versionAt("earlier", 9, now.Add(-time.Hour))) {
 			t.Errorf("%+v covers a later value, or misses an earlier one", c)
 		}
 	}

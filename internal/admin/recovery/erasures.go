@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 	"time"
@@ -38,16 +37,19 @@ type ErasureLog interface {
 	Covers(log string, label []byte, entry kt.Position, added func() time.Time) bool
 	// Attempts returns the IDs of those, and whether one of them is known to have reached that log.
 	Attempts(log string, label []byte, entry kt.Position, added time.Time) (ids []string, reached bool)
+	// Undated returns the IDs of the incomplete ones that no head shows to be before or after that version, unless another is sure to cover it.
+	Undated(log string, label []byte, entry kt.Position, added time.Time) []string
 	// Incomplete returns the IDs of those that named a label, unless they or a later one have completed and cannot be a thief's.
 	Incomplete(label []byte) []string
+	// FailedBefore reports whether some log before another did not take an erasure, so that a value which it was meant for may have moved on.
+	FailedBefore(id, log string) bool
 	// IsComplete reports whether an erasure's record says that it completed, whoever made the record.
 	IsComplete(id string) bool
 	// Withholds reports whether one had a sealed log destroy all of a label's values, though it does not cover the last. See operator.Sparing.
 	Withholds(log string, label []byte, final kt.Size) bool
 	// Explains is Covers, but it counts withdrawn erasures too.
 	Explains(log string, label []byte, entry kt.Position, added time.Time) bool
-	// GivesUp is Explains for a repeat, which asks nobody. It counts no erasure that is redundant, as in LateErasure,
-	// and goes by the operator's clock only in a log that neither took the erasure nor told its size.
+	// GivesUp is Explains for a repeat, which asks nobody. So it counts no erasure that only an operator's clock puts after the version.
 	GivesUp(log string, label []byte, entry kt.Position, added time.Time) bool
 	// ReadBases gathers nothing but what has been noted, and returns that.
 	ReadBases(context.Context) ([]Basis, error)
@@ -100,6 +102,8 @@ type erasedLabel struct {
 	hash    epoch.LabelHash
 	arrived time.Time // in the source, and so later than all its versions in the logs before
 	last    original
+	undated []string // the erasures that may or may not be meant for its last value
+	dropped bool     // a recovery that applies every erasure leaves that value out
 }
 
 func (r *Recovery) erased(s *source, v survivor, label []byte, record *store.Record, version kt.Version) bool {
@@ -144,10 +148,13 @@ func (r *Recovery) atStake(f *findings, s *source, v survivor, label []byte, rec
 
 // noteErasedLabel adds a label that the erasure log names to some findings, with what only the operator can decide about it.
 func (r *Recovery) noteErasedLabel(f *findings, s *source, v survivor, hash epoch.LabelHash, label []byte, record *store.Record) {
+	l := erasedLabel{label: bytes.Clone(label), hash: hash, arrived: v.timeOf(record.Position(0)), last: originalIn(v, record)}
 	if last, found := r.atStake(f, s, v, label, record); found {
-		f.unasked = append(f.unasked, r.unasked(s.log.Name, label, record.Position(last), v.timeOf(record.Position(last)))...)
+		entry, added := record.Position(last), v.timeOf(record.Position(last))
+		f.unasked = append(f.unasked, r.unasked(s.log.Name, label, entry, added)...)
+		l.undated, l.dropped = r.ErasureLog.Undated(s.log.Name, label, entry, added), r.ErasureLog.Covers(s.log.Name, label, entry, func() time.Time { return added })
 	}
-	f.erasedLabels = append(f.erasedLabels, erasedLabel{label: bytes.Clone(label), hash: hash, arrived: v.timeOf(record.Position(0)), last: originalIn(v, record)})
+	f.erasedLabels = append(f.erasedLabels, l)
 }
 
 // settledByMove reports whether a value went to the target, or to a log that has erased it since.
@@ -156,15 +163,22 @@ func (r *Recovery) settledByMove(label []byte, tombstone chain.Tombstone, moved 
 	if next == nil {
 		return false
 	}
-	_, erased := r.ErasureLog.Attempts(next.Name, label, math.MaxInt64, moved) // by its time alone
+	_, erased := r.ErasureLog.Attempts(next.Name, label, 0, moved) // by its time alone
 	return erased || next.Name == r.Target.Name
 }
 
 // checkAsked leaves those to the operator, since no file says whether a failed erasure is still wanted.
 func (r *Recovery) checkAsked(_ context.Context, p *plan) error {
-	ids := p.unasked
+	ids, undated := p.unasked, map[string][]string{}
 	for _, s := range p.sources {
 		ids = append(ids, s.unasked...)
+		for _, l := range s.erasedLabels {
+			for _, id := range l.undated {
+				if l.dropped && !s.counted(l.label) {
+					undated[id] = append(undated[id], string(l.label))
+				}
+			}
+		}
 	}
 	if len(ids) == 0 {
 		return nil
@@ -173,6 +187,9 @@ func (r *Recovery) checkAsked(_ context.Context, p *plan) error {
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(ids))) {
 		problems = append(problems, fmt.Sprintf("erasure %s did not complete, was withdrawn from another folder or may be a thief's, and the recovery would destroy values that it named. "+
 			"To erase them, say --erasure %[1]s. To keep them, run 'keyferry erasures --withdraw %[1]s'", id))
+		if labels := undated[id]; len(labels) > 0 {
+			problems = append(problems, fmt.Sprintf("Only its operator's clock says that the values of %q were saved before it, so first ask the account service whether they are in use", slices.Sorted(slices.Values(labels))))
+		}
 	}
 	return api.Errorf(api.Invalid, "%s", strings.Join(problems, "\n"))
 }

@@ -27,7 +27,13 @@ type firstValue struct {
 	epoch.OpenedValue
 	label   []byte
 	current bool
-	silent  bool // a log that is neither lost nor retired has not shown its original
+}
+
+// undatedValue is a current value that a recovery would keep, though no log shows that it was saved after some erasures.
+type undatedValue struct {
+	label    []byte
+	erasures []string
+	failed   []string // those of them that may have left their value behind
 }
 
 // original is a label's last value in a log, which is the one that a mover copies. It is zero if the label had none there.
@@ -54,19 +60,25 @@ func (r *Recovery) traceCopies(ctx context.Context, p *plan) error {
 			return err
 		}
 		s.coveredCopies = map[string]bool{}
-		var untraced []firstValue
+		var undated []undatedValue
 		for log := r.Layout().Log(s.log.Predecessor); log != nil && len(firsts) > 0; log = r.Layout().Log(log.Predecessor) {
 			originals := r.originalsOf(ctx, p, log, firsts)
 			firsts = slices.DeleteFunc(firsts, func(a firstValue) bool {
 				o, known := originals[string(a.label)]
-				if !known {
-					a.silent = len(log.Cells) > 0 && !r.isLost(log.Name) && p.source(log.Name) == nil && !slices.Contains(p.abandoned, log.Name)
-					untraced = append(untraced, a)
+				if !known && a.current {
+					ids := r.ErasureLog.Incomplete(a.label)
+					failed := slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return !r.ErasureLog.FailedBefore(id, s.log.Name) })
+					undated = append(undated, undatedValue{a.label, ids, failed})
 				}
 				return o == original{} || r.judgeCopy(s, a, log, o) || o.version > 0 // a first version may be a copy in its turn
 			})
 		}
-		if err := cmp.Or(ctx.Err(), r.checkTraced(s, untraced)); err != nil {
+		for _, l := range s.erasedLabels {
+			if len(l.undated) > 0 && !l.dropped && !s.coveredCopies[string(l.label)] && !s.counted(l.label) {
+				undated = append(undated, undatedValue{l.label, l.undated, l.undated})
+			}
+		}
+		if err := cmp.Or(ctx.Err(), r.checkUndated(s, undated)); err != nil {
 			return err
 		}
 	}
@@ -85,7 +97,7 @@ func (r *Recovery) firstValuesIn(s *source) (firsts []firstValue, _ error) {
 		if err == nil && (s.filling == nil || record.Position(0) <= s.filledFrom) && !r.erased(s, v, l.label, &record, 0) {
 			last, hasValue := lastBeforeTombstone(&record)
 			if opening, value, opens := s.openLast(l.label, &record, 0); opens && !bytes.Equal(value, erasedMark) && hasValue {
-				firsts = append(firsts, firstValue{epoch.OpenedValue{Opening: opening, Value: bytes.Clone(value)}, l.label, last == 0 && !s.counted(l.label), false})
+				firsts = append(firsts, firstValue{epoch.OpenedValue{Opening: opening, Value: bytes.Clone(value)}, l.label, last == 0 && !s.counted(l.label)})
 			}
 		}
 		if record.Release(); err != nil || v.Err() != nil {
@@ -181,17 +193,21 @@ func (r *Recovery) readLastValue(ctx context.Context, log *layout.Log, label []b
 	return o, err
 }
 
-// checkTraced refuses to pass over a value in silence, if the operator wants an erasure that may have been meant for it.
-// While a log that could tell is only silent, it also refuses for a failed erasure that the operator has not named.
-func (r *Recovery) checkTraced(s *source, untraced []firstValue) error {
+// checkUndated keeps no value in silence against an erasure that may have been meant for it. The operator is first asked whether
+// a failed erasure is still wanted, and then about each such value of one that is.
+func (r *Recovery) checkUndated(s *source, undated []undatedValue) error {
+	if r.Revive {
+		return nil
+	}
 	var labels, ids []string
-	for _, a := range untraced {
-		atStake := slices.DeleteFunc(r.ErasureLog.Incomplete(a.label), func(id string) bool { return !r.Wants(id) && (!a.silent || r.ErasureLog.IsComplete(id)) })
-		if a.current && !r.Revive && !r.KeepUntraced && len(atStake) > 0 {
-			labels, ids = append(labels, string(a.label)), append(ids, atStake...)
+	for _, u := range undated {
+		if wanted := slices.DeleteFunc(slices.Clone(u.erasures), func(id string) bool { return !r.Wants(id) }); len(wanted) > 0 {
+			labels, ids = append(labels, string(u.label)), append(ids, wanted...)
+		} else {
+			s.unasked = append(s.unasked, u.failed...)
 		}
 	}
-	if slices.Sort(labels); len(labels) == 0 {
+	if labels = slices.Compact(slices.Sorted(slices.Values(labels))); len(labels) == 0 || r.KeepUntraced {
 		return nil
 	}
 	var reasons []string
@@ -202,7 +218,7 @@ func (r *Recovery) checkTraced(s *source, untraced []firstValue) error {
 			reasons = append(reasons, "Erasure "+id+" did not complete, so the values may be the ones that it was meant for.")
 		}
 	}
-	return api.Errorf(api.Invalid, "the values of %q came to log %q after an erasure that you want applied or have not withdrawn, and no earlier log shows when they were saved. %s\n"+
+	return api.Errorf(api.Invalid, "the values of %q came to log %q after an erasure that you want applied, as far as any record says, and no earlier log shows when they were saved. %s\n"+
 		"Start those logs' replicas, or give their latest copies. Otherwise ask the account service about each label, since its value may be a key that is in use. To keep the values, say --revive. "+
 		"Only if it confirms that a current value is to go, first erase that label with --including-later, which exits with 3, and name that erasure with --erasure",
 		labels, s.log.Name, strings.Join(reasons, " "))

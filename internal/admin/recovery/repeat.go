@@ -211,7 +211,7 @@ func (r *Recovery) isLater(ctx context.Context, fill Basis, origin *layout.Log, 
 	switch {
 	case err != nil:
 		return false, err
-	case r.ErasureLog.GivesUp(origin.Name, label, last.entry, last.added) && r.ErasureLog.Covers(origin.Name, label, last.entry, func() time.Time { return last.added }):
+	case r.ErasureLog.Covers(origin.Name, label, last.entry, func() time.Time { return last.added }):
 		return false, nil
 	case last.version > 0:
 		return true, nil

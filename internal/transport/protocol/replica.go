@@ -140,10 +140,14 @@ const (
 	// the outcome is Present. The earlier values are destroyed once a mark of erasure follows them, and the kept value is
 	// written again after that mark. A sealed log refuses to keep a value, and release 0.6.1 calls this intent api.Invalid.
 	EraseAgain
+	// EraseSince is Erase, from an operator who read the record of erasures after the log had the size that Value holds, in 8 bytes.
+	// If the label has got a value since then, and has also been erased or has arrived since then, another attempt may have
+	// completed before that value was saved. Nothing is then written, and the outcome is Differs. Release 0.7.0 calls this intent api.Invalid.
+	EraseSince
 )
 
 // Destroys reports whether an intent destroys values.
-func (i Intent) Destroys() bool { return i == Erase || i == EraseAgain }
+func (i Intent) Destroys() bool { return i == Erase || i == EraseAgain || i == EraseSince }
 
 // MaxPuts bounds the items in one Put.
 const MaxPuts = 4096
@@ -221,7 +225,7 @@ func (p *Puts) Code(c *wire.Codec) {
 	if intent&publishedIntent != 0 {
 		codePublications(c, p.Items)
 	}
-	c.Require(p.Intent <= EraseAgain && len(p.Items) <= MaxPuts)
+	c.Require(p.Intent <= EraseSince && len(p.Items) <= MaxPuts)
 }
 
 // Outcome is the fate of one item.
@@ -230,7 +234,7 @@ type Outcome uint8
 // The outcomes.
 const (
 	Saved   Outcome = iota // by this call or an earlier one
-	Differs                // the version exists with another value
+	Differs                // the version exists with another value, or an EraseSince has met a value that may be a later one
 	Refused                // the fence, the seal or the predecessor forbids it
 	Present                // in place of Saved, for a Create that found its value there before it wrote anything, and an EraseAgain that kept one
 	Absent                 // the label that was to be erased or compared has no version

@@ -1,0 +1,145 @@
+package operator
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// A command may stall for any time, while another attempt at its erasure completes and the name gets its next holder.
+// So each write carries the condition under which it is right, and the replica checks that in the same compare-and-set.
+
+// secondLooks bounds how often an attempt reads a label again, if its owner keeps saving.
+const secondLooks = 3
+
+// Extent bounds what one attempt at an erasure destroys. The zero Extent bounds nothing.
+type Extent struct {
+	// Spared bounds the labels for which the attempt repeats an earlier one.
+	Spared Spared
+	// Starts bounds the others. It was read before the record of erasures showed the attempt to be their first.
+	Starts map[string]Start
+	// CheckAlone fails unless the record still has no other new erasure of some labels. If it passes, the attempt may destroy
+	// whatever it has read of them before.
+	CheckAlone func(context.Context, [][]byte) error
+}
+
+// Spared says, by label, which values an erasure is to keep.
+type Spared map[string]Sparing
+
+// Sparing keeps the last value that a label has in each of some logs when the erasure arrives there.
+type Sparing struct {
+	Logs []string
+	// Unless has the openings of values that are destroyed even if they are the last. A mover's copy keeps its value's
+	// opening, and a new save of the same bytes has another.
+	Unless []kt.Opening
+	// Sealed has the sealed logs that hold the kept value too, each with its last head before that value. Such a log can only
+	// erase the whole label. But the erasure's record ends at that head, so a recovery from a backup of the log keeps the value.
+	Sealed map[string]protocol.Moment
+}
+
+// erasing is one label of a batch, with the write that is next to be sent for it.
+type erasing struct {
+	protocol.Item
+	intent protocol.Intent
+	result *protocol.PutResult
+}
+
+// listing makes the write keep the label's last value, unless that has one of some openings.
+func (e *erasing) listing(openings ...kt.Opening) {
+	e.intent, e.Value = protocol.EraseAgain, nil
+	for _, opening := range openings {
+		e.Value = append(e.Value, opening[:]...)
+	}
+}
+
+// eraseBatch erases one batch of labels in a log.
+func (o Operator) eraseBatch(ctx context.Context, log *layout.Log, items []protocol.Item, extent Extent) (*protocol.PutResults, error) {
+	since := extent.Starts[log.Name].Size
+	all := &protocol.PutResults{Each: make([]protocol.PutResult, len(items))}
+	var batch, firsts []*erasing
+	for i, item := range items {
+		e := &erasing{item, protocol.Erase, &all.Each[i]}
+		if sparing := extent.Spared[string(item.Label)]; slices.Contains(sparing.Logs, log.Name) {
+			e.listing(sparing.Unless...)
+		} else if extent.Starts != nil {
+			e.intent, e.Value = protocol.EraseSince, binary.BigEndian.AppendUint64(nil, uint64(since))
+			firsts = append(firsts, e)
+		}
+		batch = append(batch, e)
+	}
+	for look := 0; ; look++ {
+		size, err := o.sendErasures(ctx, log, batch)
+		if err != nil {
+			return nil, err
+		}
+		all.Size = max(all.Size, size)
+		firsts = slices.DeleteFunc(firsts, func(e *erasing) bool {
+			return e.result.Outcome != protocol.Differs && e.result.Outcome != protocol.Present
+		})
+		if batch = firsts; len(batch) == 0 || look == secondLooks {
+			return all, nil
+		}
+		if err := o.lookAgain(ctx, log, max(since, all.Size), batch, extent); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// lookAgain aims the next writes at the values that some labels have now. It reads the record after the values, so an attempt
+// that completed before one of them was saved is in it.
+func (o Operator) lookAgain(ctx context.Context, log *layout.Log, size kt.Size, batch []*erasing, extent Extent) error {
+	labels := make([][]byte, len(batch))
+	for i, e := range batch {
+		labels[i] = e.Label
+	}
+	found, err := o.greatestFrom(ctx, log, size, labels)
+	if err != nil {
+		return err
+	}
+	for i, e := range batch {
+		if value, _ := chain.ParseValue(found[i].Value); !found[i].Absent && value.Kind == chain.KindTombstone { // so it gets no further value here
+			e.intent, e.Value = protocol.Erase, nil
+		} else {
+			e.listing(found[i].Opening)
+		}
+	}
+	return extent.CheckAlone(ctx, labels)
+}
+
+// sendErasures sends each label's write, notes its result, and returns the size of a head that shows them all.
+// A label that may keep a value is never protocol.Refused, which would get all its values withheld.
+func (o Operator) sendErasures(ctx context.Context, log *layout.Log, batch []*erasing) (size kt.Size, _ error) {
+	for _, intent := range []protocol.Intent{protocol.EraseAgain, protocol.EraseSince, protocol.Erase} {
+		chosen := slices.DeleteFunc(slices.Clone(batch), func(e *erasing) bool { return e.intent != intent })
+		if len(chosen) == 0 {
+			continue
+		}
+		items := make([]protocol.Item, len(chosen))
+		for i, e := range chosen {
+			items[i] = e.Item
+		}
+		results, err := o.Put(ctx, log.Name, intent, items)
+		if intent == protocol.EraseSince && api.Is(err, api.Invalid) { // a replica of release 0.7.0 leaves the condition to the second look
+			results, err = &protocol.PutResults{Each: slices.Repeat([]protocol.PutResult{{Outcome: protocol.Differs}}, len(items))}, nil
+		}
+		if intent == protocol.EraseAgain && api.Is(err, api.Invalid) {
+			return 0, fmt.Errorf("its replicas must run release 0.7.0 or later: %w", err)
+		} else if err != nil {
+			return 0, err
+		}
+		size = max(size, results.Size)
+		for i, e := range chosen {
+			if *e.result = results.Each[i]; intent == protocol.EraseAgain && e.result.Outcome == protocol.Refused {
+				return 0, api.Errorf(api.Unfinished, "it has just been sealed, and can no longer spare a value")
+			}
+		}
+	}
+	return size, nil
+}
