@@ -147,7 +147,7 @@ func TestAnEmptiedReplicaDoesNotMakeARepeatPassForAFirstErasure(t *testing.T) {
 
 // The command's clock is an hour ahead, and no log tells it where the erasure ended. Bob saves nothing afterwards.
 func TestAFastClockMakesNoLaterValuePassForAnErasedOne(t *testing.T) {
-	for _, story := range []string{"kill save", "fail save", "fail save move", "fail move save", "move fail save", "fail move seal add move save", "cut spare save"} {
+	for _, story := range []string{"kill save", "fail save", "fail save move", "fail move save", "move fail save", "fail move seal add move save", "fail spare save"} {
 		t.Run(story, func(t *testing.T) {
 			r, from := startRescue(t, 1), "old"
 			r.set("alice", "personal")
@@ -158,7 +158,6 @@ func TestAFastClockMakesNoLaterValuePassForAnErasedOne(t *testing.T) {
 				"fail": func() {
 					_, _ = r.eraseOver(watched{r.operator.Net, func(string, *protocol.Puts) error { return errFillKilled }}, r.folder, "alice", "bob")
 				},
-				"cut":   func() { r.eraseUnheard(r.folder, "alice", "bob") },
 				"spare": func() { r.need(r.eraseSparing(func() {})) },
 				"save":  func() { r.set("alice", "later") },
 				"move":  func() { r.moveAll(from) },

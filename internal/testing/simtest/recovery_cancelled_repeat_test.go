@@ -70,7 +70,7 @@ func TestNoValuesAgeIsJudgedAfterACancellation(t *testing.T) {
 			_ = r.eraseFrom(r.folder, "carol") // with --including-later. It cannot complete while a log is down.
 			further := recovering(r.addLog(), append(left, filled)...)
 			further.Erasures = []string{recovery.AllErasures}
-			r.fill(further)
+			r.fill(r.keepingUndated(further, "alice"))
 			r.withdraw(id)
 			r.publish(further.Target.Name)
 			r.expect("alice", "later")
@@ -101,7 +101,7 @@ func TestARepeatBeforeACancellationDestroysNoLaterKeyUnasked(t *testing.T) {
 	further.Erasures = []string{missed}
 	r.refuses(further, "--withdraw "+repeat)
 	r.withdraw(repeat)
-	r.fill(further)
+	r.fill(r.keepingUndated(further, "alice"))
 	r.withdraw(missed)
 	r.publish("third")
 	r.expect("alice", "later")

@@ -80,7 +80,8 @@ func TestAnErasureThatFailedInBothLogsCoversACopyWhoseSourceIsLost(t *testing.T)
 	r.stop("old")
 	job := losing(r.job(r.addLog(), r.kill("new")), "old")
 	r.refuses(job, "--erasure "+id)
-	r.recover(wanting(job, id))
+	r.refuses(wanting(job, id), `the values of ["alice"]`)
+	r.recover(wanting(job, id, r.attemptToErase("alice")))
 	r.expect("alice", "erased")
 }
 
@@ -105,7 +106,7 @@ func TestAFailedErasureIsTracedThroughSealedLogs(t *testing.T) {
 			job := r.job(r.addLog(), copies...)
 			if old == "is lost" {
 				r.stop("old")
-				r.refuses(job, "Erasure "+id+" did not complete")
+				r.refuses(job, "erasure "+id+" did not complete")
 				r.refuses(wanting(losing(job, "old"), recovery.AllErasures), `["alice" "bob" "cy"]`)
 				r.refuses(wanting(job, id), `["alice" "bob" "cy"]`)
 				id, job.Revive = r.attemptToErase("alice"), true
