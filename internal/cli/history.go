@@ -109,7 +109,7 @@ func (a *app) history(ctx context.Context, f *deploy.Folder, label []byte) error
 		failures error
 	)
 	for _, log := range f.Layout().Logs {
-		h, gone, err := readHistory(ctx, o, log, recovery, label, before)
+		h, gone, err := readHistory(ctx, o, log, recovery, label, before, f.IsStamping(log))
 		if before = h; errors.Is(err, operator.ErrUnproven) {
 			return misbehaviour{fmt.Errorf("log %q: %w", log.Name, err)}
 		} else if err != nil {
@@ -128,7 +128,7 @@ func (a *app) history(ctx context.Context, f *deploy.Folder, label []byte) error
 }
 
 // readHistory returns a label's history in one log, or else why that is gone for good.
-func readHistory(ctx context.Context, o operator.Operator, log *layout.Log, recovery *deploy.Recovery, label []byte, before *operator.History) (_ *operator.History, gone string, _ error) {
+func readHistory(ctx context.Context, o operator.Operator, log *layout.Log, recovery *deploy.Recovery, label []byte, before *operator.History, stamping bool) (_ *operator.History, gone string, _ error) {
 	logs, ends := o.Layout().Logs, recovery.Ends()
 	ended := slices.IndexFunc(ends, func(e chain.End) bool { return e.Log == log.ID() })
 	switch recovered := slices.IndexFunc(logs, recovery.LeadsTo); {
@@ -144,7 +144,7 @@ func readHistory(ctx context.Context, o operator.Operator, log *layout.Log, reco
 			return nil, "", err
 		}
 	}
-	h, err := o.History(ctx, log, label, before)
+	h, err := o.History(ctx, log, label, before, stamping)
 	if err == nil && ended >= 0 && h.Head.Root != ends[ended].Root {
 		return nil, "", fmt.Errorf("%w: its head is not the one that the recovery's notice names", operator.ErrUnproven)
 	}

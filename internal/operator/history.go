@@ -42,7 +42,8 @@ type PastVersion struct {
 
 // History reads and verifies every version of a label in one log, which may be sealed, and says who wrote each.
 // before is the label's history in the previous log, or nil if that cannot be read.
-func (o Operator) History(ctx context.Context, log *layout.Log, label []byte, before *History) (*History, error) {
+// stamping says that no replica of release 0.6.1 can have served the log.
+func (o Operator) History(ctx context.Context, log *layout.Log, label []byte, before *History, stamping bool) (*History, error) {
 	found, err := o.Greatest(ctx, log, label)
 	if err != nil {
 		return nil, err
@@ -52,7 +53,7 @@ func (o Operator) History(ctx context.Context, log *layout.Log, label []byte, be
 	if greatest.Absent {
 		return h, nil
 	}
-	around := circumstances{before: before}
+	around := circumstances{before: before, stamping: stamping}
 	for count := int(greatest.Version) + 1; len(h.Versions) < count; {
 		page, err := insist(ctx, o, func() (*protocol.OriginPage, error) {
 			from := protocol.LabelVersion{Label: label, Version: kt.Version(len(h.Versions)), Size: h.Head.Size}

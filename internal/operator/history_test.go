@@ -47,7 +47,7 @@ func readHistory(t *testing.T, changeList func([]protocol.VersionOrigin), change
 		})
 		return env.Host.Wait(ctx, nil, -1)
 	})
-	return operator.Operator{Host: w.Operator.Host, Net: w.Operator.Net, Layout: w.Operator.Layout}.History(t.Context(), w.Layout.Logs[0], label, nil)
+	return operator.Operator{Host: w.Operator.Host, Net: w.Operator.Net, Layout: w.Operator.Layout}.History(t.Context(), w.Layout.Logs[0], label, nil, true)
 }
 
 func TestAHistoryCallsNothingProvenThatAReplicaCouldChange(t *testing.T) {

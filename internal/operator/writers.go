@@ -47,12 +47,13 @@ type circumstances struct {
 	arrival     arrival
 	published   epoch.Publication
 	publishedAt kt.Size
+	// stamping says that every row of the log has a stamp. Release 0.6.1 stamped none, and nothing records when its last replica left.
+	stamping bool
 }
 
 // attribute says who wrote each version of a label in one log.
 func attribute(versions []PastVersion, c circumstances) {
 	row, hasRow := c.published.Version()
-	stamping := false // release 0.6.1 stamped nothing
 	for i := range versions {
 		v, isRow := &versions[i], hasRow && kt.Version(i) == row
 		switch {
@@ -68,9 +69,9 @@ func attribute(versions []PastVersion, c circumstances) {
 		case i > 0 && versions[i-1].is(chain.KindErased) && versions[i-1].Entry == v.Entry: // an erasure that spared the last value wrote it again
 			v.Writer = ByErasure
 		case v.Value != nil && v.Origin == epoch.Published:
-			v.Writer, stamping = ByPublish, true
+			v.Writer = ByPublish
 		case v.Value != nil && v.Origin == epoch.Imported:
-			v.Writer, stamping = ByImport, true
+			v.Writer = ByImport
 		case i == 0 && c.arrival == inRecovery:
 			v.Writer = ByRecovery
 		case i == 0 && c.arrival == inMove && c.before == nil: // it may have signed up after the fence had passed it
@@ -85,7 +86,7 @@ func attribute(versions []PastVersion, c circumstances) {
 			}
 		case v.Value == nil:
 			v.Writer = ByUnknown
-		case !stamping && hasRow && kt.Version(i) <= row:
+		case !c.stamping && hasRow && kt.Version(i) <= row:
 			v.Writer, v.Or = ByDevice, ByPublish
 		default:
 			v.Writer = ByDevice

@@ -36,6 +36,7 @@ func TestWhoWroteEachVersion(t *testing.T) {
 	row := func(versions kt.Version, at kt.Size) circumstances {
 		return circumstances{published: epoch.Publication{Next: 8, Versions: versions}, publishedAt: at}
 	}
+	stamping := func(c circumstances) circumstances { c.stamping = true; return c }
 	after := func(letters string, when arrival) circumstances {
 		return circumstances{before: &History{Versions: pastOf(letters)}, arrival: when}
 	}
@@ -44,8 +45,9 @@ func TestWhoWroteEachVersion(t *testing.T) {
 		circumstances
 		want string // ! marks a proven writer
 	}{
-		{"a forgery between rows", "PpP", row(3, 3), "publish device publish"},
-		{"a forgery that a row took up", "Pp", row(2, 9), "publish device"},
+		{"a forgery between rows", "PpP", stamping(row(3, 3)), "publish device publish"},
+		{"a row of 0.6.1 during its roll", "PpP", row(3, 3), "publish device/publish publish"},
+		{"a forgery that a row took up", "Pp", stamping(row(2, 9)), "publish device"},
 		{"rows of 0.6.1", "ppp", row(2, 2), "device/publish publish device"},
 		{"a first row of 0.6.1", "p", row(1, 1), "publish/import"},
 		{"an import of 0.6.1", "pp", circumstances{published: epoch.Publication{Versions: 1}, publishedAt: 1}, "import device"},

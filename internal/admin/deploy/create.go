@@ -9,6 +9,7 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/internal/sequencer"
 )
 
@@ -96,11 +97,25 @@ func (d *deployment) createLogs() error {
 		if err := voucherOf(d.dir, log.Name).issue(log); err != nil {
 			return err
 		}
+		if err := durable.Save(stampingMark(d.dir, log), nil); err != nil {
+			return err
+		}
 		keys := d.secrets.Logs[log.Name]
 		keys.Uncreated = false
 		d.secrets.Logs[log.Name] = keys
 	}
 	return d.saveSecrets()
+}
+
+// stampingMark returns the path of an empty file, which says that release 0.8.0 or a later one created a log.
+func stampingMark(dir string, log *layout.Log) string {
+	return filepath.Join(dir, configDir, fmt.Sprintf("stamping-1-%.8x", log.ID()))
+}
+
+// IsStamping reports whether a log is known never to have had a replica that saved rows without a stamp of their origin.
+func (f *Folder) IsStamping(log *layout.Log) bool {
+	_, err := os.Stat(stampingMark(f.Dir, log))
+	return err == nil
 }
 
 // dropEmptyLogs takes the empty log out of removed sequencers' folders, from which an ended log could be started afresh.
