@@ -61,7 +61,7 @@ func publishersFolder(_ context.Context, f *deploy.Folder) error {
 
 // newPublisher returns a publisher that has made its first survey.
 func newPublisher(ctx context.Context, f *deploy.Folder) *publish.Publisher {
-	p := &publish.Publisher{Operator: operatorOf(f), Left: func() []chain.End {
+	p := &publish.Publisher{Operator: operatorOf(f), Erasures: f.WatchErasures(operatorOf(f)).Erasures, Left: func() []chain.End {
 		shipped, err := deploy.ReadRecovery(f.Dir)
 		if err != nil { // the later logs tell of a recovery too
 			return nil

@@ -6,14 +6,17 @@ import (
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
-var keeperRoles = []layout.Role{layout.Replica, layout.Witness}
+var (
+	keeperRoles = []layout.Role{layout.Replica, layout.Witness}
+	readerRoles = []layout.Role{layout.Replica, layout.Witness, layout.Publisher}
+)
 
 // The calls that a keeper answers. Keepers only pull from each other, and only an operator pushes.
 var (
 	// compareCall tells where the keeper's set differs from the caller's.
-	compareCall = rpc.Method[summary, comparison]{Name: "compare-erasures", Callers: keeperRoles, Foreign: true}
+	compareCall = rpc.Method[summary, comparison]{Name: "compare-erasures", Callers: readerRoles, Foreign: true}
 	// fetchCall returns the first few of some records.
-	fetchCall = rpc.Method[digestList, recordList]{Name: "fetch-erasures", Callers: keeperRoles, Foreign: true}
+	fetchCall = rpc.Method[digestList, recordList]{Name: "fetch-erasures", Callers: readerRoles, Foreign: true}
 	// keepCall succeeds once the keeper has synced some records.
 	keepCall = rpc.Method[recordList, Standing]{Name: "keep-erasures"}
 )

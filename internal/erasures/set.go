@@ -55,9 +55,14 @@ type Set struct {
 	places  map[digest]place
 	buckets [len(summary{})][]digest
 	sums    summary
-	onLoss  func() // if set, is called when a record is forgotten
-	bytes   int64  // see size
+	onLoss  func()              // if set, is called when a record is forgotten
+	bytes   int64               // see size
+	sift    func(record []byte) // see Sieve
 }
+
+// Sieve returns an empty set that keeps only the digests of its records, so it can pull them and cannot give them.
+// It shows sift each record once, and one at a time, before it counts as held.
+func Sieve(sift func(record []byte)) *Set { return &Set{sift: sift} }
 
 // open returns the set in a keeper's folder, and creates an empty one if there is none.
 func open(disk host.Disk) (*Set, error) {
@@ -158,7 +163,11 @@ func (s *Set) Add(records ...[]byte) error {
 			continue
 		}
 		at := place{record: record}
-		if s.file != nil {
+		if s.sift != nil {
+			s.sift(record)
+			s.index(d, place{length: int64(len(record))})
+			continue
+		} else if s.file != nil {
 			start := len(lines)
 			lines = append(base64.StdEncoding.AppendEncode(lines, slices.Concat(d[:], record)), '\n')
 			at = place{offset: s.end + int64(start), length: int64(len(lines) - start)}

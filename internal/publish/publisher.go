@@ -35,6 +35,8 @@ type Publisher struct {
 	Operator operator.Operator
 	// Left returns the logs that the folder's latest notice ends.
 	Left func() []chain.End
+	// Erasures says of some labels what the record of erasures holds. It first asks the named replica.
+	Erasures func(ctx context.Context, replica string, labels [][]byte) ([]Erasure, error)
 
 	mu        sync.Mutex
 	logStates map[kt.Hash]logState // by the log's ID
@@ -84,6 +86,7 @@ func (p *Publisher) route(ctx context.Context, call rowsCall, rows []Row) ([]Res
 		}
 		calls := cut(pending)
 		lie = cmp.Or(lie, host.Each(p.Operator.Host, len(calls), len(calls), func(i int) error { return p.callIn(ctx, call, log, s, calls[i]) }))
+		p.findErased(ctx, log, s, pending)
 		pending = slices.DeleteFunc(pending, func(a *attempt) bool { return a.result.Outcome != "" })
 		// A log that was discarded before the move may still be running, and would truthfully say that it lacks the labels.
 		if s.successor == (kt.Hash{}) {
@@ -245,10 +248,7 @@ func resultOf(log *layout.Log, answer *protocol.RowResults, i int) Result {
 	if said.Next > 0 {
 		r.Revision = new(said.Next - 1)
 	}
-	conflict := func(reason Reason) {
-		r.Outcome, r.Reason, r.Replaces = Conflict, reason, Place{Log: log.Name, Versions: said.Versions}
-		r.Error = fmt.Sprintf(`%s: read the row from its source again, and add "replaces": %q`, explanations[reason], r.Replaces)
-	}
+	conflict := func(reason Reason) { r.conflict(reason, Place{Log: log.Name, Versions: said.Versions}) }
 	switch said.Outcome {
 	case protocol.RowMoved:
 		return Result{}

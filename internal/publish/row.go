@@ -130,6 +130,12 @@ type Result struct {
 // Rejected returns the result for a row that could not be read.
 func Rejected(err error) Result { return Result{Outcome: Invalid, Error: err.Error()} }
 
+// conflict says why a row must name a place to be saved.
+func (r *Result) conflict(reason Reason, replaces Place) {
+	r.Outcome, r.Reason, r.Replaces = Conflict, reason, replaces
+	r.Error = fmt.Sprintf(`%s: read the row from its source again, and add "replaces": %q`, explanations[reason], replaces)
+}
+
 // outrank ends a conflict that a row has named and not resolved, since its label has a greater revision. next is as in Place.
 // The row is stale only if another row has shown that the source has reached that revision.
 func (r *Result) outrank(next uint64, reached bool) {

@@ -2,6 +2,8 @@ package deploy
 
 import (
 	"context"
+	"fmt"
+	"path/filepath"
 	"strings"
 	"sync"
 
@@ -11,6 +13,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/operator"
+	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/internal/transport/retry"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
@@ -48,18 +51,48 @@ func (f *Folder) checkKeepers(ask func(keeper string) (*Usage, error)) error {
 // ErasureLog returns the record of erasures, as an operator reaches it from this folder.
 func (f *Folder) ErasureLog(o operator.Operator) *erasurelog.Log { return f.erasures().Open(o) }
 
-func (f *Folder) erasures() *erasurelog.Folder {
-	key := func() ([]byte, error) {
-		operator, err := f.OperatorKey()
-		if err != nil {
-			return nil, err
-		}
-		key := Options{Seed: operator.Seed()}.draw("erasures")
-		return key[:], nil
+// WatchErasures returns the record of erasures, as a publisher follows it from this folder.
+func (f *Folder) WatchErasures(o operator.Operator) *erasurelog.Watch { return f.erasures().Watch(o) }
+
+// erasuresKeyFile is only in the publisher's folder. It is a file of its own, since release 0.7.0 refuses a field that it does not know.
+const erasuresKeyFile = "config/erasures.json"
+
+// erasuresKey opens the record of erasures. Keepers take a record only from an operator, whoever holds this.
+type erasuresKey struct {
+	summed
+	Key Secret `json:"key"`
+}
+
+func (*erasuresKey) format() string { return "keyferry erasures key 1" }
+
+func erasuresKeyOf(operator Secret) Secret { return Options{Seed: operator[:]}.draw("erasures") }
+
+func (d *deployment) writeErasuresKey(folder string, n *layout.Node) error {
+	if n.Role != layout.Publisher {
+		return nil
 	}
+	return durable.Save(filepath.Join(folder, erasuresKeyFile), encode(&erasuresKey{Key: erasuresKeyOf(d.secrets.Operator)}))
+}
+
+func (f *Folder) erasuresKey() ([]byte, error) {
+	operator, err := f.OperatorKey()
+	if err == nil {
+		key := erasuresKeyOf(Secret(operator.Seed()))
+		return key[:], nil
+	} else if f.Credentials().Identity.Role != layout.Publisher {
+		return nil, err
+	}
+	var held erasuresKey
+	if err := load(filepath.Join(f.Dir, erasuresKeyFile), &held); err != nil {
+		return nil, fmt.Errorf("%w: have an operator run 'keyferry init', and copy %s/ again", err, PublisherDir)
+	}
+	return held.Key[:], nil
+}
+
+func (f *Folder) erasures() *erasurelog.Folder {
 	knownSize := func(log *layout.Log) (kt.Size, error) {
 		size, _, err := f.knownHead(log)
 		return size, err
 	}
-	return &erasurelog.Folder{Dir: f.Dir, Key: key, KnownSize: knownSize}
+	return &erasurelog.Folder{Dir: f.Dir, Key: f.erasuresKey, KnownSize: knownSize}
 }

@@ -304,7 +304,7 @@ func (d *deployment) writeConfig(folder string, n *layout.Node) error {
 		return err
 	}
 	keys := d.secrets.heldBy(n.Identity)
-	if err := cmp.Or(d.addInstances(keys, folder, n), d.writeTickets(folder, n)); err != nil {
+	if err := cmp.Or(d.addInstances(keys, folder, n), d.writeTickets(folder, n), d.writeErasuresKey(folder, n)); err != nil {
 		return err
 	}
 	for _, file := range []struct {

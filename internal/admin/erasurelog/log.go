@@ -190,10 +190,7 @@ func (t *Log) addOthers(ctx context.Context, folders []host.Disk, stolen bool) (
 		return false, err
 	}
 	cluster := t.operator.Layout()
-	answers := t.peers().Pull(ctx, t.gathered, cluster, erasures.Keepers(cluster), func(sealed []byte) bool {
-		record, errFormat := c.open(sealed)
-		return record != nil || errFormat != nil
-	})
+	answers := t.peers().Pull(ctx, t.gathered, cluster, erasures.Keepers(cluster), c.isGenuine)
 	whole = answers.Whole(cluster)
 	t.partial = !whole
 	index, err := indexSet(c, t.gathered, func(record *erasureLogRecord, sealed []byte) sourced {

@@ -84,6 +84,12 @@ func (c *erasureLogCipher) seal(record erasureLogRecord) ([]byte, error) {
 	return c.Seal(nonce, nonce, plain, nil), err
 }
 
+// isGenuine reports whether an operator of this directory made a record, in any format.
+func (c *erasureLogCipher) isGenuine(sealed []byte) bool {
+	record, errFormat := c.open(sealed)
+	return record != nil || errFormat != nil
+}
+
 // open returns nil for bytes that no operator of this directory made. A keeper may be dishonest, and must not stop a recovery.
 func (c *erasureLogCipher) open(sealed []byte) (*erasureLogRecord, error) {
 	var plain []byte
