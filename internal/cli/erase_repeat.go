@@ -16,7 +16,7 @@ const eraseAnew = "To make a new erasure, which destroys all values, say --inclu
 // planRepeat returns what an erasure is to keep of the labels for which it repeats an earlier one.
 // It fails if one of them has a later value, unless the operator has asked to spare those.
 func planRepeat(ctx context.Context, f *deploy.Folder, erasureLog *erasurelog.Log, labels [][]byte, o eraseOptions) (operator.Spared, error) {
-	if err := erasureLog.Begin(ctx); err != nil {
+	if err := erasureLog.Begin(ctx, labels); err != nil {
 		return nil, fmt.Errorf("nothing was erased: the record of erasures does not show whether this is a repeat: %w\nMend a damaged file, or move it out of erasures/", err)
 	}
 	isNew := func(label []byte) bool { return !erasureLog.Repeats(label, o.includingLater, o.reference) }

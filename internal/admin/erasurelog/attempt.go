@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/erasures"
 	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
@@ -18,9 +19,10 @@ var errUnread = api.Errorf(api.Unavailable, "too few nodes answered when the rec
 
 // Begin reads the record for an attempt at an erasure. It first reads where each log stands. If the record then shows no earlier
 // attempt, none had completed by those heads, so none of their values is the next holder's.
-func (t *Log) Begin(ctx context.Context) error {
+// The index then knows only of the given labels.
+func (t *Log) Begin(ctx context.Context, labels [][]byte) (err error) {
 	t.starts = t.readStarts(ctx)
-	_, err := t.Browse(ctx)
+	t.stream, err = t.sift(ctx, labels)
 	return err
 }
 
@@ -100,27 +102,43 @@ func (t *Log) send(ctx context.Context, labels [][]byte, e *Entry) (operator.Era
 	if t.partial {
 		return t.operator.Unsent(errUnread), errUnread
 	}
-	return t.operator.EraseWithin(ctx, labels, operator.Extent{Spared: t.Spared, Starts: e.Starts, CheckAlone: func(ctx context.Context, labels [][]byte) error {
-		return t.checkAlone(ctx, labels, e.ID)
-	}})
+	checkAlone, err := t.watchRivals(e.ID)
+	if err != nil {
+		return t.operator.Unsent(err), err
+	}
+	return t.operator.EraseWithin(ctx, labels, operator.Extent{Spared: t.Spared, Starts: e.Starts, CheckAlone: checkAlone})
 }
 
-// checkAlone implements operator.Extent.CheckAlone, for the attempt with some ID.
-func (t *Log) checkAlone(ctx context.Context, labels [][]byte, id string) error {
-	now := t.folder.Open(t.operator)
-	whole, err := now.Browse(ctx)
-	if err != nil {
-		return err
-	}
-	for _, label := range labels {
-		for _, e := range now.mentions(label) {
-			if e.ID != id && t.byID[e.ID] == nil {
-				return api.Errorf(api.Unfinished, "erasure %s has named one of the labels since this one began, so that label's value may be its next holder's", e.ID)
-			}
+// watchRivals returns the operator.Extent.CheckAlone of the attempt with some ID. An attempt completes only once the keepers have
+// its outcome, so it is enough to follow their records from where Begin stopped.
+func (t *Log) watchRivals(id string) (_ func(context.Context, [][]byte) error, err error) {
+	keepers := t.stream
+	if keepers == nil {
+		if keepers, err = t.newStream(nil); err != nil {
+			return nil, err
 		}
 	}
-	if !whole {
-		return api.Errorf(api.Unavailable, "too few nodes answered to show that no other attempt has erased the labels since this one began")
+	rivals := indexRecords(nil)
+	keepers.visit = func(record *erasureLogRecord) {
+		if record.Entry != nil && record.Entry.ID != id {
+			rivals.add(sourced{erasureLogRecord: record})
+		}
 	}
-	return nil
+	return func(ctx context.Context, labels [][]byte) error {
+		whole, err := keepers.pull(ctx, erasures.Keepers(t.operator.Layout()))
+		if err != nil {
+			return err
+		}
+		keepers.mu.Lock()
+		defer keepers.mu.Unlock()
+		for _, label := range labels {
+			if others := rivals.mentions(label); len(others) > 0 {
+				return api.Errorf(api.Unfinished, "erasure %s has named one of the labels since this one began, so that label's value may be its next holder's", others[0].ID)
+			}
+		}
+		if !whole {
+			return api.Errorf(api.Unavailable, "too few nodes answered to show that no other attempt has erased the labels since this one began")
+		}
+		return nil
+	}, nil
 }

@@ -248,14 +248,18 @@ func readErasureEntry(path string) (*Entry, error) {
 	if err != nil {
 		return nil, err
 	}
-	var e Entry
-	if err := json.Unmarshal(content, &e); err != nil {
-		return nil, err
+	e := new(Entry)
+	return e, e.parse(content)
+}
+
+func (e *Entry) parse(content []byte) error {
+	if err := json.Unmarshal(content, e); err != nil {
+		return err
 	}
 	if e.Version != erasureLogVersion {
-		return nil, fmt.Errorf("it has format version %d, and this keyferry reads version %d", e.Version, erasureLogVersion)
+		return fmt.Errorf("it has format version %d, and this keyferry reads version %d", e.Version, erasureLogVersion)
 	}
-	return &e, nil
+	return nil
 }
 
 type erasureLogKey []byte

@@ -15,7 +15,7 @@ type Index struct {
 	keys      []erasureLogKey // those that some entry was made with
 	byID      map[string]*Entry
 	parts     map[string]map[int]int // by ID, how many labels each gathered part has, by its first place
-	entries   map[[fingerprintSize]byte][]mention
+	entries   map[short][]mention
 	withdrawn map[string]withdrawal // by ID
 	bases     []recovery.Basis
 	vouches   []recovery.Vouch
@@ -36,8 +36,9 @@ const (
 // sourced is a record, with where it came from.
 type sourced struct {
 	*erasureLogRecord
-	own     bool // the folder has it
-	suspect bool // a thief may have made it, which after a theft is so of any that the folder lacks
+	own     bool  // the folder has it
+	suspect bool  // a thief may have made it, which after a theft is so of any that the folder lacks
+	places  []int // of the entry's fingerprints among all of its erasure's, if a sifter has dropped some
 }
 
 // mention is an erasure that named a label.
@@ -68,7 +69,7 @@ func indexRecords(records []sourced) Index {
 			finished[part{r.Entry.ID, r.Part}] = true
 		}
 	}
-	x := Index{byID: map[string]*Entry{}, parts: map[string]map[int]int{}, entries: map[[fingerprintSize]byte][]mention{}, withdrawn: map[string]withdrawal{}}
+	x := Index{byID: map[string]*Entry{}, parts: map[string]map[int]int{}, entries: map[short][]mention{}, withdrawn: map[string]withdrawal{}}
 	for _, r := range records {
 		switch {
 		case r.Vouch != nil:
@@ -105,16 +106,19 @@ func (x *Index) add(r sourced) {
 		x.byID[e.ID] = e
 	}
 	for i, fingerprint := range e.Fingerprints {
-		var short [fingerprintSize]byte
-		if copy(short[:], fingerprint); i == 0 || !bytes.Equal(fingerprint, e.Fingerprints[i-1]) {
-			x.entries[short] = append(x.entries[short], mention{e, r.Part + i, r.suspect})
+		place := r.Part + i
+		if r.places != nil {
+			place = r.places[i]
+		}
+		if i == 0 || !bytes.Equal(fingerprint, e.Fingerprints[i-1]) {
+			x.entries[shortOf(fingerprint)] = append(x.entries[shortOf(fingerprint)], mention{e, place, r.suspect})
 		}
 	}
 }
 
 func (x *Index) mentions(label []byte) (entries []mention) {
 	for _, key := range x.keys {
-		entries = append(entries, x.entries[[fingerprintSize]byte(key.fingerprint(label))]...)
+		entries = append(entries, x.entries[shortOf(key.fingerprint(label))]...)
 	}
 	return entries
 }

@@ -47,6 +47,7 @@ type Log struct {
 	gathered *erasures.Set
 	partial  bool                      // the nodes that answered may lack some erasures
 	starts   map[string]operator.Start // from before the index was read, if Begin read it
+	stream   *stream                   // by which Begin read the keepers' records
 }
 
 // Open returns the record as an operator reaches it from this folder.
@@ -192,18 +193,21 @@ func (t *Log) addOthers(ctx context.Context, folders []host.Disk, stolen bool) (
 	cluster := t.operator.Layout()
 	answers := t.peers().Pull(ctx, t.gathered, cluster, erasures.Keepers(cluster), c.isGenuine)
 	whole = answers.Whole(cluster)
-	t.partial = !whole
 	index, err := indexSet(c, t.gathered, func(record *erasureLogRecord, sealed []byte) sourced {
-		return sourced{record, own[string(sealed)], stolen && !own[string(sealed)]}
+		return sourced{erasureLogRecord: record, own: own[string(sealed)], suspect: stolen && !own[string(sealed)]}
 	})
 	if err != nil {
 		return false, err
 	}
-	for _, log := range cluster.Logs {
+	t.setIndex(index, whole)
+	return whole, ctx.Err()
+}
+
+func (t *Log) setIndex(index Index, whole bool) {
+	for _, log := range t.operator.Layout().Logs {
 		index.logs = append(index.logs, log.Name)
 	}
-	t.Index = index
-	return whole, ctx.Err()
+	t.Index, t.partial = index, !whole
 }
 
 // indexSet indexes the records of a set that a cipher opens. source says where each came from.

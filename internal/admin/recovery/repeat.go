@@ -52,18 +52,35 @@ func (r *Recovery) PlanRepeat(ctx context.Context, labels [][]byte) (*Repeat, er
 		if err := r.checkSoleHome(ctx, p.fill.Basis); err != nil {
 			return nil, err
 		}
-		if p.fill, err = r.readFill(ctx, p.fill.Basis, labels); err != nil {
+		if p.fill, err = r.readFill(ctx, p.fill.Basis); err != nil {
 			return nil, err
 		}
 		p.logs = r.since(p.fill.Log)
 	}
-	histories, err := r.histories(ctx, p.logs, labels)
+	repeat := &Repeat{Spared: operator.Spared{}}
+	for batch := range slices.Chunk(labels, repeatsAtOnce) {
+		if err := p.planBatch(ctx, batch, repeat); err != nil {
+			return nil, err
+		}
+	}
+	return repeat, nil
+}
+
+// repeatsAtOnce bounds the labels whose verified answers, of about 10 kB for each log, are in memory at once.
+const repeatsAtOnce = 1024
+
+// planBatch adds some labels to a plan.
+func (p *repeatPlanner) planBatch(ctx context.Context, labels [][]byte, repeat *Repeat) error {
+	if err := p.readFirsts(ctx, &p.fill, labels); err != nil {
+		return err
+	}
+	histories, err := p.histories(ctx, p.logs, labels)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	for i, log := range p.logs {
-		if is, err := r.IsSealed(ctx, log); err != nil {
-			return nil, fmt.Errorf("log %q: %w", log.Name, err)
+		if is, err := p.IsSealed(ctx, log); err != nil {
+			return fmt.Errorf("log %q: %w", log.Name, err)
 		} else if is {
 			p.sealed = i + 1
 		}
@@ -71,13 +88,12 @@ func (r *Recovery) PlanRepeat(ctx context.Context, labels [][]byte) (*Repeat, er
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	each := make([]labelRepeat, len(labels))
-	_ = host.Each(r.Host, len(labels), tracesAtOnce, func(i int) (err error) { // the first failure is the cause
+	_ = host.Each(p.Host, len(labels), tracesAtOnce, func(i int) (err error) { // the first failure is the cause
 		if each[i], err = p.plan(ctx, i, labels[i], histories[i]); err != nil {
 			stop(err)
 		}
 		return nil
 	})
-	repeat := &Repeat{Spared: operator.Spared{}}
 	for i, label := range labels {
 		if repeat.Spared[string(label)] = each[i].Sparing; each[i].later {
 			repeat.Later = append(repeat.Later, label)
@@ -86,7 +102,7 @@ func (r *Recovery) PlanRepeat(ctx context.Context, labels [][]byte) (*Repeat, er
 			repeat.Unsparable = append(repeat.Unsparable, label)
 		}
 	}
-	return repeat, context.Cause(ctx)
+	return context.Cause(ctx)
 }
 
 // repeatPlanner has what the labels of one repeat share.
@@ -304,15 +320,15 @@ type recordedFill struct {
 	log   *layout.Log
 	from  kt.Position         // the entry after which the fill wrote its copies
 	ends  map[string]kt.Size  // of the logs that it read, by name
-	first []operator.Addition // of some labels
+	first []operator.Addition // of the labels of one batch
 }
 
-func (r *Recovery) readFill(ctx context.Context, b Basis, labels [][]byte) (recordedFill, error) {
+func (r *Recovery) readFill(ctx context.Context, b Basis) (recordedFill, error) {
 	f := recordedFill{Basis: b, log: r.Layout().Log(b.Log), ends: map[string]kt.Size{}}
 	if len(f.log.Cells) == 0 { // so it says nothing
 		return f, nil
 	}
-	added, err := r.Additions(ctx, f.log, 0, append([][]byte{protocol.TopicFilling.Label(b.ID)}, labels...)...)
+	added, err := r.Additions(ctx, f.log, 0, protocol.TopicFilling.Label(b.ID))
 	if err != nil {
 		return f, fmt.Errorf("log %q: %w", b.Log, err)
 	}
@@ -325,8 +341,19 @@ func (r *Recovery) readFill(ctx context.Context, b Basis, labels [][]byte) (reco
 			f.ends[log.Name] = end.Size
 		}
 	}
-	f.from, f.first = added[0].Entry, added[1:]
+	f.from = added[0].Entry
 	return f, nil
+}
+
+// readFirsts reads the first versions of some labels in a filled log, if there is one and it can say.
+func (r *Recovery) readFirsts(ctx context.Context, f *recordedFill, labels [][]byte) (err error) {
+	if f.log == nil || len(f.log.Cells) == 0 {
+		return nil
+	}
+	if f.first, err = r.Additions(ctx, f.log, 0, labels...); err != nil {
+		return fmt.Errorf("log %q: %w", f.Log, err)
+	}
+	return nil
 }
 
 // wrote reports whether a first version is the fill's copy, and not a mover's or a sign-up.

@@ -28,7 +28,7 @@ var errLater = errors.New("the label may have been saved after its erasure")
 // attempt runs a request from a folder. stall runs between its reading of the record and its first write.
 func (q request) attempt(o operator.Operator, folder *deploy.Folder, stall func()) (id string, _ error) {
 	erasureLog, labels := folder.ErasureLog(o), [][]byte{[]byte(q.label)}
-	if err := erasureLog.Begin(ctx); err != nil {
+	if err := erasureLog.Begin(ctx, labels); err != nil {
 		return "", err
 	}
 	if erasureLog.IncludingLater = true; erasureLog.Repeats(labels[0], true, q.reference) {
