@@ -53,7 +53,7 @@ func (x *Index) judge(e mention, all []mention, v version) verdict {
 	switch {
 	case v.isBy(end):
 		return inside
-	case end.Time > 0, e.isRedundant(all):
+	case end.Time > 0, x.isRedundant(e, all):
 		return outside
 	case v.isBy(start.Moment), !listed && x.listsLogAfter(e.Entry, v.log):
 		return inside
@@ -65,11 +65,21 @@ func (x *Index) judge(e mention, all []mention, v version) verdict {
 	return guess
 }
 
-// isRedundant reports whether another attempt at the same request has set the extent. One that completed has, and so has any first
-// attempt if this one could not read the record. Release 0.6.1 recorded no sizes, and meant each erasure for every value.
-func (e mention) isRedundant(all []mention) bool {
+// isRedundant reports whether another attempt has set the extent of an incomplete one's request. An attempt that completed has,
+// if it was made for that request or after some attempt at it. So has any first attempt at the request, if this one could not read the record.
+// Release 0.6.1 recorded no sizes, and meant each erasure for every value.
+func (x *Index) isRedundant(e mention, all []mention) bool {
+	shares := func(m mention) bool { return m.isRepeatedBy(e.IncludingLater, e.Reference) }
 	return !e.Complete && e.Sizes != nil && slices.ContainsFunc(all, func(m mention) bool {
-		return !m.suspect && m.isRepeatedBy(e.IncludingLater, e.Reference) && (m.Complete || e.Unsure && !m.Unsure && !m.isRepeat())
+		switch {
+		case m.suspect, x.withdrawn[m.ID] != stillWanted && (!m.Complete || !e.Unsure):
+			return false
+		case !m.Complete:
+			return e.Unsure && !m.Unsure && shares(m) && !m.isRepeat()
+		}
+		return shares(m) || m.Starts != nil && slices.ContainsFunc(all, func(first mention) bool {
+			return (first.ID == e.ID || e.Unsure && shares(first)) && x.isAfter(m.Entry, first.Entry)
+		})
 	})
 }
 
@@ -205,7 +215,7 @@ func (x *Index) Incomplete(label []byte) (ids []string) {
 	all, naming := x.mentions(label), x.naming(label)
 	for _, e := range naming {
 		settles := func(m mention) bool { return m.Complete && !m.suspect && (m.ID == e.ID || x.isAfter(m.Entry, e.Entry)) }
-		if !e.isRedundant(all) && !slices.ContainsFunc(naming, settles) {
+		if !x.isRedundant(e, all) && !slices.ContainsFunc(naming, settles) {
 			ids = append(ids, e.ID)
 		}
 	}

@@ -210,7 +210,7 @@ func (x *Index) late(mentions []mention, fills []recovery.Basis, repeats recover
 				return (m.Complete || repeats == recovery.AnyRepeat) && x.repeats(m.Entry, e.Entry, fills[i:])
 			}
 			if !had && x.withdrawn[e.ID] == stillWanted && e.precedes(fill) && !slices.ContainsFunc(mentions, repeated) {
-				late = append(late, recovery.LateErasure{ID: e.ID, Fill: fill.Log, Started: kt.Timestamp(e.Started.UnixMilli()), EndIn: e.endIn, Redundant: e.isRedundant(mentions)})
+				late = append(late, recovery.LateErasure{ID: e.ID, Fill: fill.Log, Started: kt.Timestamp(e.Started.UnixMilli()), EndIn: e.endIn, Redundant: x.isRedundant(e, mentions)})
 			}
 		}
 	}
