@@ -1,7 +1,6 @@
 package simtest
 
 import (
-	"context"
 	"errors"
 	"slices"
 	"time"
@@ -9,33 +8,44 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/admin/deploy"
-	"keyferry.example/keyferry/internal/admin/recovery"
-	"keyferry.example/keyferry/internal/operator"
-	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/admin/erasurelog"
 	"keyferry.example/keyferry/internal/testing/apptest"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
 // repeatErasures erases each label, may give it to a next holder, and repeats the erasure twice, each step at a random moment.
+// Further attempts at the same request run beside those, from any folder and with any clock, and stall or fail.
 // The returned check waits for all that, and then requires each next holder's key, and an erasure of every other label.
 func (c *cluster) repeatErasures(folder *deploy.Folder, labels []string) (check func()) {
 	want := map[string]string{}
 	for _, label := range labels {
 		c.Operator.Host.Go(func() {
 			pause := func() { c.Sleep(c.Between(0, 15*time.Second)) }
-			erase := func() error { return c.eraseOrRepeat(folder, label) }
-			if pause(); !c.Chance(0.3) || !c.recordUnsentErasure(folder, label) {
-				c.persist(erase)
+			q, strays := request{label: label, reference: "first"}, 0
+			stray := func() {
+				for c.Chance(0.5) {
+					strays++
+					attempt := q
+					c.Operator.Host.Go(func() { c.strayAttempt(folder, attempt); strays-- })
+					c.Sleep(c.Between(0, 2*time.Second))
+				}
 			}
+			pause()
+			stray()
+			c.persist(func() error { return c.eraseFirst(folder, &q) })
 			current := "erased"
 			for range 2 {
 				for pause(); c.Chance(0.6); {
 					current += "+"
 					c.persist(func() error { return c.overwrite(label, current) })
 				}
+				stray()
 				pause()
-				c.persist(erase)
+				c.persist(func() error { return c.eraseSparingLater(folder, q) })
 				c.checkPurged(label)
+			}
+			for strays > 0 {
+				c.Sleep(time.Second)
 			}
 			want[label] = current
 		})
@@ -63,29 +73,56 @@ func (c *cluster) overwrite(label, value string) error {
 	return err
 }
 
-// recordUnsentErasure makes an erasure that reaches no log. It reports whether the logs told their sizes, so that no clock dates it.
-func (c *cluster) recordUnsentErasure(folder *deploy.Folder, label string) bool {
-	o := c.operator
-	o.Host, o.Net = skewedHost{o.Host, time.Hour}, watched{o.Net, func(string, *protocol.Puts) error { return errFillKilled }}
-	entry, _, _ := folder.ErasureLog(o).Erase(ctx, [][]byte{[]byte(label)}, "", context.Cause)
-	return !slices.ContainsFunc(entry.Logs, func(l operator.LogErasure) bool { return entry.Sizes[l.Log] == 0 })
+// strayAttempt is a run of a job that nobody waits for.
+func (c *cluster) strayAttempt(folder *deploy.Folder, q request) {
+	o, stalled := c.operator, false
+	stall := func(chance float64) {
+		if !stalled && c.Chance(chance) {
+			stalled = true
+			c.Sleep(c.Between(0, time.Minute))
+		}
+	}
+	if o.Host = (skewedHost{o.Host, pick(c, []time.Duration{-time.Hour, 0, time.Hour})}); c.Chance(0.5) {
+		folder = colleagueOf(c.t, folder)
+	}
+	if c.Chance(0.3) {
+		o.Net = ofLastRelease(o.Net)
+	}
+	fails := c.Chance(0.3)
+	o.Net = watched{o.Net, func(string, *protocol.Puts) error {
+		if stall(0.5); fails {
+			return errFillKilled
+		}
+		return nil
+	}}
+	_, _ = q.attempt(o, folder, func() { stall(0.4) })
 }
 
-// eraseOrRepeat is `keyferry erase`, with --sparing-later for a repeat.
-func (c *cluster) eraseOrRepeat(folder *deploy.Folder, label string) error {
-	erasureLog, labels := folder.ErasureLog(c.operator), [][]byte{[]byte(label)}
-	if _, err := erasureLog.Browse(ctx); err != nil {
+// eraseFirst is an attempt before which the label has had no next holder. So a repeat may refuse only if no head dates an earlier attempt,
+// and the operator then makes a new erasure, as the refusal says.
+func (c *cluster) eraseFirst(folder *deploy.Folder, q *request) error {
+	_, err := q.attempt(c.operator, folder, func() {})
+	if !errors.Is(err, errLater) {
 		return err
 	}
-	if erasureLog.Repeats(labels[0], false, "") {
-		repeat, err := (&recovery.Recovery{Operator: c.operator, ErasureLog: erasureLog, State: sim.NewDisk(0)}).PlanRepeat(ctx, labels)
-		if err != nil {
-			return err
-		} else if len(repeat.Unsparable) > 0 {
-			return api.Errorf(api.Unfinished, "the label is moving")
-		}
-		erasureLog.Spared = repeat.Spared
+	erasureLog := folder.ErasureLog(c.operator)
+	if whole, err := erasureLog.Gather(ctx, nil, false); !whole {
+		return api.Errorf(api.Unavailable, "the record is partial: %v", err)
 	}
-	_, _, err := erasureLog.Erase(ctx, labels, "", context.Cause)
+	undated := func(e erasurelog.Entry) bool { return e.Sizes["old"] == 0 || e.Sizes["new"] == 0 }
+	if !slices.ContainsFunc(erasureLog.List([]byte(q.label)), undated) {
+		c.fail("the erasure of %s is refused, though every attempt has its heads and nothing was saved", q.label)
+	}
+	q.reference += " again"
+	return api.Errorf(api.Unfinished, "%v", err)
+}
+
+// eraseSparingLater repeats a request with --sparing-later.
+func (c *cluster) eraseSparingLater(folder *deploy.Folder, q request) error {
+	q.sparing = true
+	_, err := q.attempt(c.operator, folder, func() {})
+	if errors.Is(err, errUnsparable) {
+		return api.Errorf(api.Unfinished, "the label is moving")
+	}
 	return err
 }
