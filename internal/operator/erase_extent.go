@@ -42,6 +42,9 @@ type Sparing struct {
 	// Sealed has the sealed logs that hold the kept value too, each with its last head before that value. Such a log can only
 	// erase the whole label. But the erasure's record ends at that head, so a recovery from a backup of the log keeps the value.
 	Sealed map[string]protocol.Moment
+	// Copied says that the kept value is a copy, which a recovery may have flagged. Writing it again would end the flag,
+	// so a log in which it is the first version adds no mark of erasure.
+	Copied bool
 }
 
 // erasing is one label of a batch, with the write that is next to be sent for it.
@@ -67,7 +70,9 @@ func (o Operator) eraseBatch(ctx context.Context, log *layout.Log, items []proto
 	for i, item := range items {
 		e := &erasing{item, protocol.Erase, &all.Each[i]}
 		if sparing := extent.Spared[string(item.Label)]; slices.Contains(sparing.Logs, log.Name) {
-			e.listing(sparing.Unless...)
+			if e.listing(sparing.Unless...); sparing.Copied {
+				e.Opening = kt.Opening{}
+			}
 		} else if extent.Starts != nil {
 			e.intent, e.Value = protocol.EraseSince, binary.BigEndian.AppendUint64(nil, uint64(since))
 			firsts = append(firsts, e)

@@ -131,7 +131,7 @@ func (p *repeatPlanner) plan(ctx context.Context, i int, label []byte, greatest 
 	first := max(p.sealed, slices.IndexFunc(greatest, isHome)) // the logs that the label has left hold no current value
 	if l.later {
 		if first, l.sparable = originOf(greatest, p.sealed); l.sparable {
-			l.sparable, err = p.isLater(ctx, p.fill.Basis, p.logs[first], label, greatest[first])
+			l.sparable, l.Copied, err = p.isLater(ctx, i, p.logs[first], label, greatest[first], len(missed) > 0)
 		}
 		if l.sparable && first < p.sealed {
 			l.Sealed, err = p.headsBefore(ctx, p.logs[first:p.sealed], label, greatest[first:])
@@ -221,22 +221,32 @@ func (r *Recovery) histories(ctx context.Context, logs []*layout.Log, labels [][
 	return histories, nil
 }
 
-// isLater reports whether a label's last value in its log of origin is sure to be later than the erasures that the fills lacked.
-func (r *Recovery) isLater(ctx context.Context, fill Basis, origin *layout.Log, label []byte, greatest *kt.Found) (bool, error) {
-	last, err := r.readLastValue(ctx, origin, label, greatest)
+// isLater reports whether the i-th label's last value in its log of origin is sure to be later than its erasures, and if so, whether it may be a copy.
+// missed says that a fill lacked one of them.
+func (p *repeatPlanner) isLater(ctx context.Context, i int, origin *layout.Log, label []byte, greatest *kt.Found, missed bool) (later, copied bool, _ error) {
+	last, err := p.readLastValue(ctx, origin, label, greatest)
 	switch {
 	case err != nil:
-		return false, err
-	case r.ErasureLog.Covers(origin.Name, label, last.entry, func() time.Time { return last.added }):
-		return false, nil
+		return false, false, err
+	case p.ErasureLog.Covers(origin.Name, label, last.entry, func() time.Time { return last.added }):
+		return false, false, nil
 	case last.version > 0:
-		return true, nil
-	case origin.Name != fill.Log: // a first version is a sign-up, unless it may have come from a log that has gone
-		return origin.Predecessor == "" || len(r.Layout().Log(origin.Predecessor).Cells) > 0, nil
+		return true, false, nil
+	case origin.Name != p.fill.Log: // a first version is a sign-up, unless it may have come from a log that has gone
+		later = origin.Predecessor == "" || len(p.Layout().Log(origin.Predecessor).Cells) > 0
 	default: // the fill and the abandoned log's movers had stopped before the notice was recorded
-		notice, err := r.AdditionsAt(ctx, origin, greatest.View.Size(), 0, chain.TopicRecovery.Label(fill.ID))
-		return err == nil && notice[0].Found && last.entry > notice[0].Entry, err
+		notice, err := p.AdditionsAt(ctx, origin, greatest.View.Size(), 0, chain.TopicRecovery.Label(p.fill.ID))
+		if err != nil {
+			return false, false, err
+		}
+		later = notice[0].Found && last.entry > notice[0].Entry
 	}
+	if later {
+		return true, false, nil
+	}
+	// A copy is later too if the fill that wrote it had every erasure, or if no erasure can have left its value behind.
+	leftBehind := slices.ContainsFunc(p.ErasureLog.Incomplete(label), func(id string) bool { return p.ErasureLog.FailedBefore(id, origin.Name) })
+	return !missed && (!leftBehind || origin.Name == p.fill.Log && p.fill.wrote(p.fill.first[i])), true, nil
 }
 
 // headsBefore takes a label's greatest versions in some logs, and returns each log's last head before the label's last value.

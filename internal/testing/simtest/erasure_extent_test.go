@@ -242,3 +242,33 @@ func TestARecoveryAsksAboutAFailedErasureWhoseLogHasRetired(t *testing.T) {
 		})
 	}
 }
+
+// The next holder's key is the label's first version in the log where it lives, and no log shows where it came from.
+func TestAValueThatIsKnownToBeLaterIsSparedWhereverItWasCopied(t *testing.T) {
+	for _, story := range []string{"erase save recover", "fail save recover", "erase save retire", "erase save flag", "erase save flag move"} {
+		t.Run(story, func(t *testing.T) {
+			r := startRescue(t, 1)
+			r.set("alice", secretOf("alice"))
+			steps := map[string]func(){
+				"erase":   func() { r.erase("alice") },
+				"fail":    func() { r.failToErase("alice", "old-a-1") },
+				"save":    func() { r.set("alice", "later") },
+				"recover": func() { r.recover(r.job("new", r.kill("old"))) },
+				"retire":  func() { r.migrate("old", operator.Pace{}); r.retire("old") },
+				"move":    func() { r.addLog(); r.moveAll("new") },
+				"flag": func() {
+					trusted := r.backUp("old")
+					r.set("alice", "lost")
+					r.recover(trusting(r.job("new", r.kill("old")), trusted))
+				},
+			}
+			for step := range strings.FieldsSeq(story) {
+				steps[step]()
+			}
+			r.need(r.eraseSparing(func() {}))
+			r.expectFlagged("alice", strings.Contains(story, "flag"))
+			r.checkUnapplied()
+			r.expect("alice", "later")
+		})
+	}
+}
