@@ -99,6 +99,10 @@ func (a *app) erase(ctx context.Context, f *deploy.Folder, labels [][]byte, subj
 		erasureLog.Spared, err = planRepeat(ctx, f, erasureLog, labels, o)
 		return err
 	})
+	unplanned, partly := errors.AsType[unplannedError](err)
+	if partly { // a request that is new must be on record while a log is down
+		labels, err = unplanned.others, nil
+	}
 	var unchecked map[string]bool
 	if err == nil && !o.includingUnknown {
 		unchecked, err = checkKnown(ctx, f, erasureLog, labels)
@@ -116,6 +120,7 @@ func (a *app) erase(ctx context.Context, f *deploy.Folder, labels [][]byte, subj
 		}
 		return f.ConfirmKeepers(ctx)
 	})
+	failure = errors.Join(failure, unplanned.error)
 	if entry == nil {
 		return failure
 	}
