@@ -272,3 +272,33 @@ func TestAValueThatIsKnownToBeLaterIsSparedWhereverItWasCopied(t *testing.T) {
 		})
 	}
 }
+
+// counting tells of each call's method.
+type counting struct {
+	rpc.Network
+	note func(method string)
+}
+
+func (n counting) Call(ctx context.Context, node, method string, request []byte, limit time.Duration) ([]byte, error) {
+	n.note(method)
+	return n.Network.Call(ctx, node, method, request, limit)
+}
+
+// Each answer that a plan has read and not yet used holds about 10 kB.
+func TestARepeatReadsItsLabelsABatchAtATime(t *testing.T) {
+	r, unused, most := startRescue(t, 1), 0, 0
+	labels := make([][]byte, 1200)
+	for i := range labels {
+		labels[i] = fmt.Append(nil, "user ", i)
+	}
+	job := r.job("")
+	job.Net = counting{job.Net, func(method string) {
+		if unused++; method != protocol.Ask.Name {
+			unused = 0
+		}
+		most = max(most, unused)
+	}}
+	if r.need(second(job.PlanRepeat(ctx, labels))); most >= len(labels)*len(r.Layout.Logs) {
+		t.Errorf("the plan read %d answers before it used one", most)
+	}
+}
