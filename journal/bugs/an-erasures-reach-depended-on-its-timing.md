@@ -1,0 +1,23 @@
+# An erasure's reach depended on its timing
+
+Found by the tester of backups and erasure, a model, as restore/02, 07, 08 and 18.
+
+**How it showed.** A first attempt that stalled for 10 s destroyed the key that was saved after its retry had exited with 0. So did a repeat after an attempt with a fast clock, and a recovery that was told to apply
+the retry of a complete erasure. A recovery also kept a failed erasure's value without a question, once the log that it had moved from had retired.
+
+**Cause.** Each attempt had its own reach. A first attempt's write had no condition, an attempt that met no leader was dated by its operator's clock, and repeats and recoveries judged records by different rules.
+
+**Fix.** [One extent for all attempts](../one-extent-for-an-erasure.md), which has the argument and the costs.
+
+**The same mistake elsewhere.** With a clock that was behind, a recovery took the erased value for a later one, and kept it in silence. A file with one repeated label recorded none of its new requests while a log was down. Both are fixed.
+
+**Tests.** Each failed with its part of the fix taken out.
+
+| Part | Test |
+| --- | --- |
+| The write's condition | `TestAStalledErasureDestroysNothingThatFollowsItsRetry`, also against replicas that refuse the new intent |
+| No clock in a repeat | `TestNoOperatorsClockSetsWhatARepeatDestroys` |
+| Retries in a recovery | `TestARecoveryDoesNotApplyTheRetryOfACompleteErasureToTheNextHolder` |
+| The question about an undated value | `TestARecoveryAsksAboutAFailedErasureWhoseLogHasRetired`, `TestARecoveryNamesAValueThatOnlyAClockDates` |
+
+The four cases and their controls pass, unchanged.
