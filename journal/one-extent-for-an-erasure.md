@@ -58,5 +58,5 @@ The second function for coverage, the rule that dated an erasure by its end if i
 
 ## What is left
 
-- Whether a *killed* erasure came before a fill still goes by clocks. That decides only whether the operator is told to repeat it.
+- Whether an erasure of 0.6.1 came before a fill still goes by clocks. That decides only whether the operator is told to repeat it.
 - A value that is saved after an attempt's mark, and moves while that same command still runs, is destroyed in the next log. No attempt has exited by then.

@@ -9,7 +9,7 @@ the retry of a complete erasure. A recovery also kept a failed erasure's value w
 
 **Fix.** [One extent for all attempts](../one-extent-for-an-erasure.md), which has the argument and the costs.
 
-**The same mistake elsewhere.** With a clock that was behind, a recovery took the erased value for a later one, and kept it in silence. A file with one repeated label recorded none of its new requests while a log was down. Both are fixed.
+**The same mistake elsewhere.** With a clock that was behind, a recovery took the erased value for a later one, and kept it in silence. A file with one repeated label recorded none of its new requests while a log was down. With a fast clock, a killed or failed erasure that a recovery had lacked was not listed as missed. All three are fixed.
 
 **Tests.** Each failed with its part of the fix taken out.
 
@@ -19,5 +19,6 @@ the retry of a complete erasure. A recovery also kept a failed erasure's value w
 | No clock in a repeat | `TestNoOperatorsClockSetsWhatARepeatDestroys` |
 | Retries in a recovery | `TestARecoveryDoesNotApplyTheRetryOfACompleteErasureToTheNextHolder` |
 | The question about an undated value | `TestARecoveryAsksAboutAFailedErasureWhoseLogHasRetired`, `TestARecoveryNamesAValueThatOnlyAClockDates` |
+| An erasure that a recovery lacked | `TestAFastClockHidesNoErasureThatARecoveryLacked` |
 
 The four cases and their controls pass, unchanged.

@@ -218,9 +218,11 @@ func (x *Index) late(mentions []mention, fills []recovery.Basis, repeats recover
 }
 
 // precedes reports whether an erasure was meant for a log that a fill abandoned, and did not reach the fill's copies.
-// One that was killed names no log, so its time decides.
+// One that release 0.6.1 left unfinished names no log, so its time decides.
 func (e *Entry) precedes(fill recovery.Basis) bool {
-	if e.Finished.IsZero() {
+	if e.Finished.IsZero() && e.Sizes != nil {
+		return !e.startsAfter(fill) && slices.ContainsFunc(fill.Abandoned, func(log string) bool { _, listed := e.startIn(log); return listed })
+	} else if e.Finished.IsZero() {
 		return fill.Ended == 0 || kt.Timestamp(e.Started.UnixMilli()) < fill.Ended
 	}
 	return !e.follows(fill) && !e.failedAfter(fill) && slices.ContainsFunc(e.Logs, func(l operator.LogErasure) bool { return slices.Contains(fill.Abandoned, l.Log) })
@@ -231,7 +233,13 @@ func (e *Entry) precedes(fill recovery.Basis) bool {
 func (e *Entry) failedAfter(fill recovery.Basis) bool {
 	failed := slices.ContainsFunc(e.Logs, func(l operator.LogErasure) bool { return l.Log == fill.Log && l.Failure != "" })
 	taken := slices.ContainsFunc(fill.Abandoned, func(log string) bool { return e.takenBy(log, 0) })
-	return failed && !taken && fill.Recorded > 0 && kt.Timestamp(e.Started.UnixMilli()) >= fill.Recorded
+	return failed && !taken && fill.Recorded > 0 && kt.Timestamp(e.Started.UnixMilli()) >= fill.Recorded && (e.Sizes == nil || e.startsAfter(fill))
+}
+
+// startsAfter reports whether the filled log had all its copies when an attempt began, so that the attempt covers them.
+func (e *Entry) startsAfter(fill recovery.Basis) bool {
+	start, _ := e.startIn(fill.Log)
+	return fill.FilledBy > 0 && start.Size >= fill.FilledBy
 }
 
 // follows reports whether the log that a fill wrote to took all of an erasure after the last copy.

@@ -302,3 +302,27 @@ func TestARepeatReadsItsLabelsABatchAtATime(t *testing.T) {
 		t.Errorf("the plan read %d answers before it used one", most)
 	}
 }
+
+// The erasure's record turns up only after the recovery, and its clock dates it an hour later still.
+func TestAFastClockHidesNoErasureThatARecoveryLacked(t *testing.T) {
+	for _, fate := range []string{"killed", "failed"} {
+		t.Run(fate, func(t *testing.T) {
+			r := startRescue(t, 1)
+			r.set("alice", "personal")
+			own, colleague := r.folder, r.colleague()
+			r.folder, r.operatorSkew = colleague, time.Hour
+			net := r.operator.Net
+			r.operator.Net = unsharing{net}
+			id := ""
+			if fate == "killed" {
+				id = r.killErasure("alice")
+			} else {
+				id = r.eraseUnheard(colleague, "alice")
+			}
+			r.folder, r.operator.Net = own, net
+			r.recover(r.job("new", r.kill("old")))
+			r.gatherErasureLog(colleague)
+			r.checkUnapplied(id)
+		})
+	}
+}
