@@ -28,6 +28,7 @@ import (
 // Runs are killed at any write, lose replies, find the place full and overtake each other. Then every log is lost, and a recovery reads the place.
 // A run that succeeds has each update that was confirmed before it began, and no later run takes that back. If it retains nothing, it lacks
 // each value whose erasure was confirmed by then. In half the seeds every run retains, and no value that was backed up may leave the place.
+// In most of those a thief then erases an account, which the recovery must restore if a run had its value, and must otherwise name.
 func TestBackupSeeds(t *testing.T) {
 	first, last := seedRange(t)
 	for seed := first; seed <= last; seed++ {
@@ -44,6 +45,8 @@ type backedUp struct {
 	safe    int // the last value that was confirmed before a successful run began
 	// doubtful says that its last erasure failed, and left that no update was tried after that erasure.
 	doubtful, left bool
+	// robbed says that a thief has erased it, and restorable that a run had its last value by then.
+	robbed, restorable bool
 }
 
 // confirmed has the last value whose update has succeeded, and the last such value that a successful erasure has followed.
@@ -59,6 +62,7 @@ type vault struct {
 	// retaining says that every run keeps erased values. The place must then hold each value in kept.
 	retaining bool
 	kept      []string
+	trusted   []backup // the logs just before a theft, if there was one
 }
 
 func runBackupSeed(t *testing.T, seed uint64) {
@@ -96,7 +100,38 @@ func runBackupSeed(t *testing.T, seed uint64) {
 		v.need(v.run(v.soundPlace()))
 	}
 	v.change(pick(v.cluster, v.all)) // which the backup lacks
+	if v.retaining && v.Chance(0.6) {
+		v.rob(pick(v.cluster, v.all))
+	}
 	v.read(v.recoverFrom)
+}
+
+// rob has a thief erase an account, perhaps after the rest of the move, and then lets one more run see that.
+func (v *vault) rob(a *backedUp) {
+	if v.Chance(0.6) && !v.logState("old").Sealed {
+		v.moveAll("old")
+	}
+	v.trusted = []backup{v.backUp("old"), v.backUp("new")}
+	v.stealAway(a.label)
+	erasing := a.erasing
+	a.robbed, a.restorable, a.erasing = true, a.safe == a.tried && erasing < a.safe, max(erasing, a.tried)
+	v.Sleep(refillTime)
+	v.need(v.run(v.soundPlace()))
+	a.erasing = erasing // so it may be recovered as erased only if that is named
+}
+
+// acceptLoss accepts the accounts that the recovery names. The thief must have erased each, before any run had its value.
+func (v *vault) acceptLoss(job *recovery.Recovery) {
+	var named []string
+	named, job.Accepted = lossIn(second(job.Preview(ctx, true)))
+	for _, a := range v.all {
+		if !slices.Contains(named, a.label) {
+			continue
+		} else if !a.robbed || a.restorable {
+			v.fail("the recovery gives up %s, which the backup has or no thief erased", a.label)
+		}
+		a.erasing = max(a.erasing, a.tried)
+	}
 }
 
 func (v *vault) change(a *backedUp) {
@@ -198,6 +233,10 @@ func (v *vault) recoverFrom(summary *backups.Summary, copies map[string][]recove
 	for _, log := range summary.Logs {
 		job.Heads[log.Name] = recovery.Head{Size: log.Size}
 	}
+	for _, before := range v.trusted {
+		stolen(job, before)
+	}
+	v.acceptLoss(job)
 	v.settleUntraced(job)
 	v.recover(job)
 	for _, a := range v.all {

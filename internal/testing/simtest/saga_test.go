@@ -38,6 +38,7 @@ import (
 //
 // A log has no witness, one or three. Operators' trails are lost, and witnesses are stopped, emptied and restored. A lost trail
 // is found again only if a recovery asks for the waiver, which it may not do while its witnesses are sound, unless a log was vouched for.
+// Last comes a theft around a move, or the loss of every witness. No account may then lose its latest value unless the command has named that.
 func TestRecoverySeeds(t *testing.T) {
 	first, last := seedRange(t)
 	for seed := first; seed <= last; seed++ {
@@ -140,6 +141,7 @@ func runSaga(t *testing.T, seed uint64) {
 	for _, u := range s.users {
 		s.checkTold(u)
 	}
+	s.end()
 }
 
 // next returns the log after the one in charge, which it may have to add.
