@@ -31,17 +31,23 @@ func (c *cluster) repeatErasures(folder *deploy.Folder, labels []string) (check 
 				}
 			}
 			pause()
-			stray()
-			c.persist(func() error { return c.eraseFirst(folder, &q) })
+			completed := !c.Chance(0.3) || !c.recordUnsentErasure(folder, q)
+			if completed {
+				stray()
+				c.persist(func() error { return c.eraseFirst(folder, &q) })
+			}
 			current := "erased"
 			for range 2 {
 				for pause(); c.Chance(0.6); {
 					current += "+"
 					c.persist(func() error { return c.overwrite(label, current) })
 				}
-				stray()
+				if completed { // until then, another folder may rightly take its attempt for the first
+					stray()
+				}
 				pause()
 				c.persist(func() error { return c.eraseSparingLater(folder, q) })
+				completed = true
 				c.checkPurged(label)
 			}
 			for strays > 0 {
@@ -72,6 +78,18 @@ func (c *cluster) overwrite(label, value string) error {
 	}
 	return err
 }
+
+// recordUnsentErasure makes an attempt with a fast clock that reaches no log. It reports whether every log told its latest head.
+func (c *cluster) recordUnsentErasure(folder *deploy.Folder, q request) bool {
+	o := c.operator
+	o.Host, o.Net = skewedHost{o.Host, time.Hour}, watched{o.Net, func(string, *protocol.Puts) error { return errFillKilled }}
+	_, _ = q.attempt(o, folder, func() {})
+	erasureLog := folder.ErasureLog(c.operator)
+	c.must(second(erasureLog.Gather(ctx, nil, false)))
+	return !slices.ContainsFunc(erasureLog.List([]byte(q.label)), isUndated)
+}
+
+func isUndated(e erasurelog.Entry) bool { return e.Sizes["old"] == 0 || e.Sizes["new"] == 0 }
 
 // strayAttempt is a run of a job that nobody waits for.
 func (c *cluster) strayAttempt(folder *deploy.Folder, q request) {
@@ -109,8 +127,7 @@ func (c *cluster) eraseFirst(folder *deploy.Folder, q *request) error {
 	if whole, err := erasureLog.Gather(ctx, nil, false); !whole {
 		return api.Errorf(api.Unavailable, "the record is partial: %v", err)
 	}
-	undated := func(e erasurelog.Entry) bool { return e.Sizes["old"] == 0 || e.Sizes["new"] == 0 }
-	if !slices.ContainsFunc(erasureLog.List([]byte(q.label)), undated) {
+	if !slices.ContainsFunc(erasureLog.List([]byte(q.label)), isUndated) {
 		c.fail("the erasure of %s is refused, though every attempt has its heads and nothing was saved", q.label)
 	}
 	q.reference += " again"
