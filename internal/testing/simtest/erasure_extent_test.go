@@ -313,7 +313,7 @@ func TestAFastClockHidesNoErasureThatARecoveryLacked(t *testing.T) {
 			r.folder, r.operatorSkew = colleague, time.Hour
 			net := r.operator.Net
 			r.operator.Net = unsharing{net}
-			id := ""
+			var id string
 			if fate == "killed" {
 				id = r.killErasure("alice")
 			} else {
