@@ -27,7 +27,7 @@ const (
 	// CaveatOverdue says that a label's expected value is past its deadline, and is in none of the versions that the device has read.
 	// Some version was withheld, though. [LieUnpublished] follows if those turn out to have other values, or to be erased.
 	CaveatOverdue = Caveat(state.CaveatOverdue)
-	// CaveatFlooded says that a label's unacknowledged changes have passed 4 MiB of values, or 32,768 versions, so that only the latest
+	// CaveatFlooded says that a label's unacknowledged changes have passed 24 MiB of values, or 32,768 versions, so that only the latest
 	// are kept. Any of the others may have been a forgery. The change names the first of them, and LookupVersion can read them.
 	CaveatFlooded = Caveat(state.CaveatFlooded)
 

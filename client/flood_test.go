@@ -17,7 +17,7 @@ func (d *disk) size() (bytes int) {
 }
 
 func TestAThiefsLargeVersionsLeaveTheOwnersStateSmall(t *testing.T) {
-	const versions, most = 240, 9 << 20 // the bound on changes, and the claims of one round
+	const versions, most = 560, 29 << 20 // the bound on changes, and the claims of one round
 	for name, then := range map[string]func(*phone){
 		"in a running log": func(*phone) {},
 		"in a sealed log":  func(p *phone) { p.d.migrate() },
@@ -67,7 +67,7 @@ func TestAnOldReportDoesNotAcknowledgeChangesThatWereDroppedSince(t *testing.T) 
 		p := d.phone()
 		p.update("alice", "mine")
 		flood := func() client.Report {
-			for range 70 {
+			for range 390 {
 				d.set("alice", string(make([]byte, api.MaxValue)))
 			}
 			report, err := p.Monitor(ctx)

@@ -9,7 +9,7 @@ import (
 // So a device keeps only the latest of a label's unacknowledged changes, and a caveat stands for the rest.
 const (
 	mostChanges     = 1 << 15
-	mostChangeBytes = 4 << 20 // of their values
+	mostChangeBytes = 24 << 20 // of their values
 )
 
 // BoundChanges drops a label's oldest changes while they pass either bound. It drops no alarm or caveat.
