@@ -92,7 +92,9 @@ func (a *app) freeze(ctx context.Context, r retirement) error {
 		return err
 	}
 	if earlier := r.Layout().Log(r.Layout().Log(r.log).Predecessor); r.flag("log") == "" && earlier != nil && len(earlier.Cells) > 0 {
-		return usagef("enrolment ends for good, and either log could be meant: give --log %s or --log %s", earlier.Name, r.log)
+		if status, err := r.Status(ctx, earlier.Name); err != nil || !status.Frozen {
+			return usagef("enrolment ends for good, and either log could be meant: give --log %s or --log %s", earlier.Name, r.log)
+		}
 	}
 	if err := r.FreezeExactly(ctx, r.log, int(cohorts)); err != nil {
 		return err
