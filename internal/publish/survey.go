@@ -36,11 +36,15 @@ func (p *Publisher) stateOf(log *layout.Log) logState {
 	return s
 }
 
-// Ready reports whether the last survey found some log that runs, and a ready replica in each log that has not ended.
+// Ready reports whether the last survey found some log that runs, a ready replica in each log that has not ended,
+// and no labels that move to a log which the folder lacks.
 func (p *Publisher) Ready() bool {
-	running := false
-	for _, log := range p.Operator.Layout().Logs {
-		if s := p.stateOf(log); s.obstacle != "" {
+	running, logs := false, p.Operator.Layout().Logs
+	lacks := func(id kt.Hash) bool {
+		return id != kt.Hash{} && !slices.ContainsFunc(logs, func(log *layout.Log) bool { return log.ID() == id })
+	}
+	for _, log := range logs {
+		if s := p.stateOf(log); s.obstacle != "" || lacks(s.successor) {
 			return false
 		} else if !s.ended {
 			running = true
