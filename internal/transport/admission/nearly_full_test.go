@@ -81,3 +81,20 @@ func TestWindowsHoldBackTheExcessOfManyEdges(t *testing.T) {
 		t.Errorf("%s: the edges held back %d of %+v", symptom, held, all)
 	}
 }
+
+// Each sync's reply is charged until its phone has read it, which takes long on a slow link.
+func TestSlowlyReadSyncsLeaveMemoryForMonitoring(t *testing.T) {
+	const symptom, reply = "monitoring was refused at an idle server", 2 << 20
+	knownbug.Expect(t, symptom)
+	scheduler := admission.New(newCore(t).Host, 1, 256<<20)
+	for range 100 {
+		sync := scheduler.Open(admission.Sync, nil)
+		defer sync.Close()
+		_ = sync.Grow(reply) // it may refuse the last of them
+	}
+	monitor := scheduler.Open(admission.Monitor, nil)
+	defer monitor.Close()
+	if err := monitor.Hold(admission.RequestCost); err != nil {
+		t.Errorf("%s: %v", symptom, err)
+	}
+}
