@@ -8,6 +8,6 @@ A lead from an earlier tester, shown by the tester of the operator's tools. Both
 
 **Fix.** Such a log needs no archive, so its copy is retained for the usual time and then goes.
 
-**Test.** `TestALogOfWhichANoticeKeepsNothingNeedsNoArchive`, which fails without the fix.
+**Test.** `TestALogOfWhichANoticeKeepsNothingNeedsNoArchive`, which fails without the fix. The tester's script and its control pass.
 
 **Cost.** None.

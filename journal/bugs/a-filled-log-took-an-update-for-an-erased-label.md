@@ -10,6 +10,6 @@ Found by the tester of the operator's tools, a model.
 
 **Why that is enough.** Until the gate opens, a label that has not left can get only a copy and marks of erasure. Each such history has at most one version or ends in a mark, and both are now checked.
 
-**Test.** `TestAFilledLogTakesNoUpdateForAnErasedLabelThatHasNotLeft`, which fails without the fix.
+**Test.** `TestAFilledLogTakesNoUpdateForAnErasedLabelThatHasNotLeft`, which fails without the fix. The tester's script and its control pass.
 
 **Cost.** In a move, the first write after an erasure waits for the old log, as a label's first write does.

@@ -10,4 +10,6 @@ Found in a study of a nearly full cluster, by a model, and narrowed down as come
 
 **Test.** `TestATopThatVotersKeptShallowGrowsOnceLookupServersAreBack`, for a short top and a missing branch. Without the fix the top keeps 9 of 17 levels.
 
+**Gain.** In three runs of the case on each commit, the edge that saw the outage had answers 25 to 27% longer than the other's on 0.7.0, and within 2% with the fix.
+
 **Cost.** Where the tree really is that shallow, at most one round of fetches for each top in 10 s. The test allows 100 fetches in 720,000 answers.

@@ -8,6 +8,6 @@ Found by two testers, both models, as signers/01 and public/05.
 
 **Fix.** Any refusal closes the idle connections, and the signer dials as the nodes do.
 
-**Test.** `TestASignerLeavesAServerThatRefuses` and `TestASignerDialsAsTheNodesDo`, which both fail without the fix. The second shows only which dialler is used; that package's own tests cover dead addresses.
+**Test.** `TestASignerLeavesAServerThatRefuses` and `TestASignerDialsAsTheNodesDo`, which both fail without the fix. The second shows only which dialler is used; that package's own tests cover dead addresses. Both cases and their controls pass, against the stand-in and not a real Vault: the log signed again after 2 s and 12 s.
 
 **Cost.** A handshake for each refused call, of which a sequencer makes at most four a second.
