@@ -28,7 +28,7 @@ import (
 // Runs are killed at any write, lose replies, find the place full and overtake each other. Then every log is lost, and a recovery reads the place.
 // A run that succeeds has each update that was confirmed before it began, and no later run takes that back. If it retains nothing, it lacks
 // each value whose erasure was confirmed by then. In half the seeds every run retains, and no value that was backed up may leave the place.
-// In most of those a thief then erases an account, which the recovery must restore if a run had its value, and must otherwise name.
+// In most of those a thief then erases accounts, each of which the recovery must restore if a run had its value, and must otherwise name.
 func TestBackupSeeds(t *testing.T) {
 	first, last := seedRange(t)
 	for seed := first; seed <= last; seed++ {
@@ -101,23 +101,29 @@ func runBackupSeed(t *testing.T, seed uint64) {
 	}
 	v.change(pick(v.cluster, v.all)) // which the backup lacks
 	if v.retaining && v.Chance(0.6) {
-		v.rob(pick(v.cluster, v.all))
+		v.rob()
 	}
 	v.read(v.recoverFrom)
 }
 
-// rob has a thief erase an account, perhaps after the rest of the move, and then lets one more run see that.
-func (v *vault) rob(a *backedUp) {
-	if v.Chance(0.6) && !v.logState("old").Sealed {
+// rob has a thief erase some accounts, perhaps after the rest of the move, and then lets one more run see that.
+func (v *vault) rob() {
+	if v.Chance(0.8) && !v.logState("old").Sealed {
 		v.moveAll("old")
 	}
 	v.trusted = []backup{v.backUp("old"), v.backUp("new")}
-	v.stealAway(a.label)
-	erasing := a.erasing
-	a.robbed, a.restorable, a.erasing = true, a.safe == a.tried && erasing < a.safe, max(erasing, a.tried)
+	erasing := map[*backedUp]int{}
+	for _, a := range v.all {
+		if a.robbed = v.Chance(0.8); a.robbed {
+			v.stealAway(a.label)
+			erasing[a], a.restorable, a.erasing = a.erasing, a.safe == a.tried && a.erasing < a.safe, max(a.erasing, a.tried)
+		}
+	}
 	v.Sleep(refillTime)
 	v.need(v.run(v.soundPlace()))
-	a.erasing = erasing // so it may be recovered as erased only if that is named
+	for a, before := range erasing { // so each may be recovered as erased only if that is named
+		a.erasing = before
+	}
 }
 
 // acceptLoss accepts the accounts that the recovery names. The thief must have erased each, before any run had its value.
