@@ -227,7 +227,7 @@ func (r *Recovery) checkErasureLog(_ context.Context, p *plan) error {
 
 // remakeErasures makes again the records of each sealed log's erasures. They were kept in the logs after it,
 // which may be lost, or have been copied too early.
-func (r *Recovery) remakeErasures(_ context.Context, p *plan) error {
+func (r *Recovery) remakeErasures(ctx context.Context, p *plan) error {
 	for _, log := range r.earlier() {
 		var hashes protocol.Erasures
 		if s := p.source(log.Name); s != nil {
@@ -242,12 +242,12 @@ func (r *Recovery) remakeErasures(_ context.Context, p *plan) error {
 				p.erasures = append(p.erasures, protocol.Item{Label: protocol.ErasuresLabel(log.ID(), 0), Value: protocol.MissedErasuresRecord()})
 				continue
 			}
-			key, err := r.Placement(log.Name)
-			if err != nil {
-				return fmt.Errorf("the erasures of the sealed log %q cannot be recorded again: %w. If its replicas are never to serve again, say --lost %s", log.Name, err, log.Name)
+			var err error
+			if hashes, err = r.hashesIn(ctx, log, end, erasedLabels); err != nil {
+				return fmt.Errorf("the erasures of the sealed log %q cannot be recorded again: %w. Start one of its replicas, or give a --copy of it. "+
+					"If nothing of it survives, say --lost %[1]s", log.Name, err)
 			}
 			for _, l := range erasedLabels {
-				hashes = append(hashes, key.Hash(l.label))
 				p.unasked = append(p.unasked, r.unasked(log.Name, l.label, end.Size.Last(), l.arrived)...)
 			}
 		}
@@ -270,22 +270,8 @@ func (r *Recovery) erasedIn(log string, final kt.Size, sources []*source) (erase
 	return erasedLabels
 }
 
-// carryErasures gives records the next free numbers, since the target may have some already.
-func (r *Recovery) carryErasures(ctx context.Context, step string, records []protocol.Item) error {
-	records = packErasures(records)
-	for i, item := range records {
-		if err := r.AppendErasures(ctx, r.Target, protocol.ErasuresAbout(item.Label), item.Value); err != nil {
-			return err
-		}
-		r.Progress(step, uint64(i+1), uint64(len(records)))
-	}
-	return nil
-}
-
-// packErasures returns the fewest records that say the same, since each takes a head and most name one label.
-// Those that are no list, at which a replica stops reading, come last.
-func packErasures(records []protocol.Item) []protocol.Item {
-	var packed, others []protocol.Item
+// packErasures returns the fewest records that say the same, since most name one label. It sets apart those that are no list.
+func packErasures(records []protocol.Item) (packed, others []protocol.Item) {
 	lists := map[string]protocol.Erasures{} // by the label of a log's first record
 	for _, item := range records {
 		var hashes protocol.Erasures
@@ -304,5 +290,5 @@ func packErasures(records []protocol.Item) []protocol.Item {
 			packed = append(packed, protocol.Item{Label: []byte(first), Value: part.Record()})
 		}
 	}
-	return append(packed, others...)
+	return packed, others
 }

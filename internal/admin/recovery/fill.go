@@ -46,7 +46,7 @@ func (r *Recovery) putTo(ctx context.Context, log *layout.Log, intent protocol.I
 func (r *Recovery) fillFrom(ctx context.Context, s *source, p *progress) error {
 	at := p.of(s.log.Name)
 	if !at.records {
-		if err := r.carryRecords(ctx, s); err != nil {
+		if err := r.carryRecords(ctx, s, p); err != nil {
 			return err
 		}
 		at.records = true
@@ -64,7 +64,7 @@ func (r *Recovery) fillFrom(ctx context.Context, s *source, p *progress) error {
 }
 
 // carryRecords passes on what a log holds about the logs before it, as its seal would have.
-func (r *Recovery) carryRecords(ctx context.Context, s *source) error {
+func (r *Recovery) carryRecords(ctx context.Context, s *source, p *progress) error {
 	items := slices.DeleteFunc(slices.Clone(s.records), func(item protocol.Item) bool {
 		topic, about := chain.ParseLabel(item.Label)
 		return about == s.end.Log && topic != chain.TopicRecovery
@@ -77,7 +77,7 @@ func (r *Recovery) carryRecords(ctx context.Context, s *source) error {
 	if _, err := r.put(ctx, protocol.Record, items); err != nil {
 		return err
 	}
-	return r.carryErasures(ctx, "carrying erasures from "+s.log.Name, s.erasures)
+	return r.carryErasures(ctx, "carrying erasures from "+s.log.Name, s.erasures, p)
 }
 
 // filler copies partitions of one source until it is time to save the progress.

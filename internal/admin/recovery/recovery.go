@@ -159,7 +159,7 @@ func (r *Recovery) copyAll(ctx context.Context, plan *plan, p *progress) error {
 			return err
 		}
 	}
-	if err := r.carryErasures(ctx, "recording the erasure log's erasures", plan.erasures); err != nil {
+	if err := r.carryErasures(ctx, "recording the erasure log's erasures", plan.erasures, p); err != nil {
 		return err
 	}
 	if err := r.noteLostRows(ctx, plan); err != nil {

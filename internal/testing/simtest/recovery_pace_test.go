@@ -5,7 +5,9 @@ import (
 	"slices"
 	"testing"
 
+	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/publish"
+	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -40,5 +42,37 @@ func TestARecoveryMarksManyBatchesUnderOneHeadAndSaysSo(t *testing.T) {
 	}
 	if heads := r.headsOf("new", func() { r.fill(job) }); heads >= batches || marked != batches*perBatch {
 		t.Errorf("the fill took %d heads, and reported %d marks", heads, marked)
+	}
+}
+
+// The new log has 20 full records of the sealed log's erasures, and the target has another under the first number.
+func TestARecoveryCarriesManyRecordsOfErasuresUnderOneHead(t *testing.T) {
+	const records = 20
+	r := startRescue(t, 1)
+	r.migrate("old", operator.Pace{Percent: 100})
+	old, target := r.Layout.Log("old").ID(), r.addLog()
+	list := func(number int) []byte {
+		hashes := make(protocol.Erasures, protocol.MaxErasures)
+		for i := range hashes {
+			hashes[i][0], hashes[i][1], hashes[i][2] = byte(number), byte(i>>8), byte(i)
+		}
+		return hashes.Record()
+	}
+	for number := range records {
+		r.need(r.operator.AppendErasures(ctx, r.Layout.Log("new"), old, list(number)))
+	}
+	r.need(r.operator.AppendErasures(ctx, r.Layout.Log(target), old, list(records)))
+	job := r.job(target, r.kill("new"))
+	if heads := r.headsOf(target, func() { r.fill(job) }); heads >= records {
+		t.Errorf("the fill took %d heads", heads)
+	}
+	distinct := map[string]bool{}
+	for number := range records + 1 {
+		record, err := r.operator.Read(ctx, target, protocol.ErasuresLabel(old, number))
+		r.need(err)
+		distinct[string(record)] = true
+	}
+	if len(distinct) != records+1 {
+		t.Errorf("the first numbers have %d distinct records", len(distinct))
 	}
 }
