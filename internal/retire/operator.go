@@ -12,6 +12,7 @@ import (
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/archive"
 	"keyferry.example/keyferry/kt/chain"
 	"keyferry.example/keyferry/kt/receipt"
 )
@@ -35,6 +36,9 @@ type Operator struct {
 	Override string
 	// Uncounted says that the logs may lack an enrolment with no sign of it. Freezing then needs the operator's count.
 	Uncounted bool
+	// Notices has the published notices, and Archive, unless it is nil, reads the earlier logs' archives. A receipt's folder takes both along.
+	Notices [][]byte
+	Archive archive.Fetch
 	// Progress, unless it is nil, is told how far each long step has come. A total of zero is
 	// unknown. A step with no measure at all is reported once, with two zeros.
 	Progress func(step string, done, total uint64)

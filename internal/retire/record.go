@@ -139,7 +139,7 @@ func (d *retirement) writeProofs(ctx context.Context, r *receipt.Receipt, out fo
 			return err
 		}
 	}
-	return cmp.Or(out.put(receipt.ReceiptFile, r.Encode()), out.put(receipt.ProofsFile, proofs), out.sync("."))
+	return cmp.Or(d.writeLineage(ctx, out), out.put(receipt.ReceiptFile, r.Encode()), out.put(receipt.ProofsFile, proofs), out.sync("."))
 }
 
 // keptSeals returns those of the folder's earlier proofs, if they can be read.

@@ -31,7 +31,7 @@ const (
 	maxSmallFile = 16 << 20
 )
 
-// LogFile names the file that has a later log's configuration. It is read only for a hash that a verified seal or notice gives.
+// LogFile names the file that has a log's configuration. It is read only for a hash that a verified seal or notice gives.
 func LogFile(log kt.Hash) string { return fmt.Sprintf("log-%x", log) }
 
 // Proofs shows that a receipt is recorded. Each proof is the response to a chain.Topic's Request.
@@ -126,7 +126,7 @@ func (t Trust) Verify(files fs.FS, progress func(done, total uint64)) (*Recorded
 	if err != nil {
 		return nil, err
 	}
-	recorded, err := t.verifyRecorded(record, proofs, files)
+	recorded, err := t.extended(files).verifyRecorded(record, proofs, files)
 	if err == nil {
 		err = recorded.VerifyEvidence(files, progress)
 	}
