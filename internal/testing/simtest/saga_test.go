@@ -38,6 +38,7 @@ import (
 //
 // A log has no witness, one or three. Operators' trails are lost, and witnesses are stopped, emptied and restored. A lost trail
 // is found again only if a recovery asks for the waiver, which it may not do while its witnesses are sound, unless a log was vouched for.
+// Operators' clocks are wrong, and a complete erasure may be retried from a folder that reaches no node.
 // Last comes a theft around a move, or the loss of every witness. No account may then lose its latest value unless the command has named that.
 func TestRecoverySeeds(t *testing.T) {
 	first, last := seedRange(t)
@@ -104,16 +105,17 @@ type saga struct {
 	versions []*version
 	users    []*user
 	robbed   bool
-	theft    bool             // a fill has declared one
-	distant  []*deploy.Folder // have the trails that the operator lacks
-	harmed   bool             // most witnesses of a dead log may have been stopped, emptied or restored
-	failed   []string         // the IDs of the erasures that no log took, and that the operator no longer wants
+	theft    bool              // a fill has declared one
+	distant  []*deploy.Folder  // have the trails that the operator lacks
+	harmed   bool              // most witnesses of a dead log may have been stopped, emptied or restored
+	failed   []string          // the IDs of the erasures that no log took, and that the operator no longer wants
+	retries  map[string]string // the labels of those that only repeat a complete one, by ID
 }
 
 func runSaga(t *testing.T, seed uint64) {
 	// A recovery starts a task for each processor, and a seed must run alike on every machine.
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(int(2 - seed%2)))
-	s := &saga{rescue: startWitnessedRescue(t, seed, []int{0, 1, 3}[seed%3]), labels: []string{"ann", "bob", "cy", "di"}, logs: map[string]*logModel{}, current: map[string]*version{}}
+	s := &saga{rescue: startWitnessedRescue(t, seed, []int{0, 1, 3}[seed%3]), labels: []string{"ann", "bob", "cy", "di"}, logs: map[string]*logModel{}, current: map[string]*version{}, retries: map[string]string{}}
 	for _, name := range logNames {
 		s.logs[name] = &logModel{moment: moment{held: map[string]*version{}, tookOver: name == "old"}}
 	}
@@ -213,6 +215,7 @@ func (s *saga) checkTold(u *user) {
 func (s *saga) eraseOne() { s.noteMarked(s.eraseAny()) }
 
 func (s *saga) eraseAny() (label string) {
+	defer s.missetClock()()
 	label = pick(s.cluster, s.labels)
 	if s.Chance(0.5) {
 		s.erase(label)
@@ -346,6 +349,7 @@ func (s *saga) eraseAgain(erase func(label string)) {
 }
 
 func (s *saga) failToEraseOne() {
+	defer s.missetClock()()
 	var replicas []string
 	for _, log := range s.Layout.Logs {
 		replicas = append(replicas, layout.Names(log.Replicas())...)
@@ -358,7 +362,7 @@ func (s *saga) givingUp(job *recovery.Recovery) *recovery.Recovery {
 	s.theft = s.theft || job.Stolen
 	if _, err := job.Preview(ctx, true); err != nil {
 		for _, asked := range regexp.MustCompile(`erasure (\S+) did not complete`).FindAllStringSubmatch(err.Error(), -1) {
-			if slices.Contains(s.failed, asked[1]) {
+			if s.checkNoRetry(job, asked[1]); slices.Contains(s.failed, asked[1]) {
 				s.withdraw(asked[1])
 				continue
 			}
@@ -459,6 +463,7 @@ func (s *saga) recoverSomehow() {
 	if s.Chance(0.3) {
 		addTarget()
 	}
+	s.retryUnheard()
 	s.Sleep(refillTime)
 	if len(s.standing()) > 0 && s.Chance(0.5) {
 		s.eraseUnheard()
