@@ -55,6 +55,7 @@ The second function for coverage, the rule that dated an erasure by its end if i
 - We first let only an attempt under the same reference end a request. Seed 12 of the new `TestErasureSeeds` finished an undated request under a new reference, as the refusal advises.
   A late retry of the first reference then made the next holder's key impossible to spare.
 - We first ordered two attempts only by a log that both knew. `TestAValueIsSparedOnceTheFilledLogHasGone` has none, so a log's leaving the cluster now orders them too.
+- A recovery first asked about a label's doubtful erasure only once its sure ones were withdrawn. Seed 82000096 of `TestRecoverySeeds` met that second round, and it now asks about all at once.
 
 ## What is left
 

@@ -22,3 +22,9 @@ the retry of a complete erasure. A recovery also kept a failed erasure's value w
 | An erasure that a recovery lacked | `TestAFastClockHidesNoErasureThatARecoveryLacked` |
 
 The four cases and their controls pass, unchanged.
+
+**Seeds.** `TestErasureSeeds` now draws stray attempts that stall or fail, from second folders and with wrong clocks. Without the write's condition, at least 5 of the seeds 0 to 23 lose a key, and 6 do if a repeat goes by the clock.
+`TestRecoverySeeds` draws wrong clocks, and retries that reach no node. If those count, 2 of the seeds 0 to 39 fail.
+Our first version of the stray attempts let no holder save before an erasure had completed, and so missed the clock.
+
+**The roll.** Against real replicas of 0.7.0, a first erasure completed, a stalled one exited with 3 and kept the next holder's key, and 0.7.0 read the new records.

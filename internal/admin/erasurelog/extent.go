@@ -199,7 +199,7 @@ func (x *Index) Attempts(log string, label []byte, entry kt.Position, added time
 // Undated implements recovery.ErasureLog.
 func (x *Index) Undated(log string, label []byte, entry kt.Position, added time.Time) (ids []string) {
 	v, open := versionAt(log, entry, added), x.Incomplete(label)
-	if len(x.wanted(x.reaching(label, v, inside))) > 0 {
+	if _, reached := x.Attempts(log, label, entry, added); reached {
 		return nil
 	}
 	for _, e := range x.wanted(x.reaching(label, v, perhapsOutside)) {

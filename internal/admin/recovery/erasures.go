@@ -37,7 +37,7 @@ type ErasureLog interface {
 	Covers(log string, label []byte, entry kt.Position, added func() time.Time) bool
 	// Attempts returns the IDs of those, and whether one of them is known to have reached that log.
 	Attempts(log string, label []byte, entry kt.Position, added time.Time) (ids []string, reached bool)
-	// Undated returns the IDs of the incomplete ones that no head shows to be before or after that version, unless another is sure to cover it.
+	// Undated returns the IDs of the incomplete ones that no head shows to be before or after that version, unless another has reached it.
 	Undated(log string, label []byte, entry kt.Position, added time.Time) []string
 	// Incomplete returns the IDs of those that named a label, unless they or a later one have completed and cannot be a thief's.
 	Incomplete(label []byte) []string
@@ -128,6 +128,11 @@ func (r *Recovery) unasked(log string, label []byte, entry kt.Position, added ti
 	return ids
 }
 
+// failedBefore returns the erasures of a label whose values may have moved on to a log.
+func (r *Recovery) failedBefore(log string, label []byte) []string {
+	return slices.DeleteFunc(r.ErasureLog.Incomplete(label), func(id string) bool { return !r.ErasureLog.FailedBefore(id, log) })
+}
+
 // Wants reports whether the operator has said that an erasure is to be applied.
 func (r *Recovery) Wants(erasure string) bool {
 	return slices.Contains(r.Erasures, erasure) || slices.Contains(r.Erasures, AllErasures)
@@ -151,8 +156,13 @@ func (r *Recovery) noteErasedLabel(f *findings, s *source, v survivor, hash epoc
 	l := erasedLabel{label: bytes.Clone(label), hash: hash, arrived: v.timeOf(record.Position(0)), last: originalIn(v, record)}
 	if last, found := r.atStake(f, s, v, label, record); found {
 		entry, added := record.Position(last), v.timeOf(record.Position(last))
-		f.unasked = append(f.unasked, r.unasked(s.log.Name, label, entry, added)...)
 		l.undated, l.dropped = r.ErasureLog.Undated(s.log.Name, label, entry, added), r.ErasureLog.Covers(s.log.Name, label, entry, func() time.Time { return added })
+		if ids := r.unasked(s.log.Name, label, entry, added); len(ids) > 0 { // with those that would be asked about once these are withdrawn
+			if ids = append(ids, l.undated...); last == 0 {
+				ids = append(ids, r.failedBefore(s.log.Name, label)...)
+			}
+			f.unasked = append(f.unasked, slices.DeleteFunc(ids, r.Wants)...)
+		}
 	}
 	f.erasedLabels = append(f.erasedLabels, l)
 }

@@ -66,9 +66,7 @@ func (r *Recovery) traceCopies(ctx context.Context, p *plan) error {
 			firsts = slices.DeleteFunc(firsts, func(a firstValue) bool {
 				o, known := originals[string(a.label)]
 				if !known && a.current {
-					ids := r.ErasureLog.Incomplete(a.label)
-					failed := slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return !r.ErasureLog.FailedBefore(id, s.log.Name) })
-					undated = append(undated, undatedValue{a.label, ids, failed})
+					undated = append(undated, undatedValue{a.label, r.ErasureLog.Incomplete(a.label), r.failedBefore(s.log.Name, a.label)})
 				}
 				return o == original{} || r.judgeCopy(s, a, log, o) || o.version > 0 // a first version may be a copy in its turn
 			})
@@ -110,8 +108,11 @@ func (r *Recovery) firstValuesIn(s *source) (firsts []firstValue, _ error) {
 // judgeCopy reports whether an erasure covers a first value's original. The operator is then asked, since none has reached the copy.
 func (r *Recovery) judgeCopy(s *source, a firstValue, log *layout.Log, o original) bool {
 	ids, _ := r.ErasureLog.Attempts(log.Name, a.label, o.entry, o.added)
-	if a.current && !slices.ContainsFunc(ids, r.Wants) {
+	if a.current && len(ids) > 0 && !slices.ContainsFunc(ids, r.Wants) {
 		s.unasked = append(s.unasked, ids...)
+		if o.version == 0 { // the original may be a copy in its turn
+			s.unasked = append(s.unasked, slices.DeleteFunc(r.failedBefore(log.Name, a.label), r.Wants)...)
+		}
 	}
 	s.coveredCopies[string(a.label)] = len(ids) > 0
 	return len(ids) > 0

@@ -245,7 +245,7 @@ func (p *repeatPlanner) isLater(ctx context.Context, i int, origin *layout.Log, 
 		return true, false, nil
 	}
 	// A copy is later too if the fill that wrote it had every erasure, or if no erasure can have left its value behind.
-	leftBehind := slices.ContainsFunc(p.ErasureLog.Incomplete(label), func(id string) bool { return p.ErasureLog.FailedBefore(id, origin.Name) })
+	leftBehind := len(p.failedBefore(origin.Name, label)) > 0
 	return !missed && (!leftBehind || origin.Name == p.fill.Log && p.fill.wrote(p.fill.first[i])), true, nil
 }
 

@@ -326,3 +326,17 @@ func TestAFastClockHidesNoErasureThatARecoveryLacked(t *testing.T) {
 		})
 	}
 }
+
+// The later erasure is sure to cover her value, and the earlier one may.
+func TestARecoveryAsksAboutAllOfALabelsFailedErasuresAtOnce(t *testing.T) {
+	r := startRescue(t, 1)
+	r.set("alice", "personal")
+	earlier := r.failToErase("alice", "old-a-1")
+	r.migrate("old", operator.Pace{})
+	r.retire("old")
+	later := r.failToErase("alice", "new-a-1")
+	dead := r.kill("new")
+	job := r.job(r.addLog(), dead)
+	r.refuses(job, "--erasure "+later)
+	r.refuses(job, "--erasure "+earlier)
+}
