@@ -33,6 +33,7 @@ func TestASealedLogsReplacedReplicaShowsNoErasedValue(t *testing.T) {
 		c.awaitServing()
 		c.mustErase(labels[0])
 		c.Net.Heal()
+		c.Net.Intercept = func(m sim.Message) bool { return m.Method != "address-holder" } // or the original might exit before it is asked
 		if c.Net.Partition([]*sim.Machine{replacement}, asker); !reachesRunningLog {
 			c.Net.Partition([]*sim.Machine{original}, c.machines(c.Layout.Log("new").Replicas()))
 		}
