@@ -47,8 +47,6 @@ type clearing struct {
 	unconfirmed     []string
 	awaitsLeases    bool
 
-	returns returns
-
 	// Only keepClearing uses these uptimes.
 	advanced   time.Duration // at which no acknowledgement was last missing
 	unhindered time.Duration // at which the fence last had no lease to wait out again
@@ -203,8 +201,6 @@ func nextHorizon(s *state.Snapshot, period time.Duration) epoch.Rank {
 	return min(s.Plan.Until, advance(s.Last().Marks.Fenced, rate(s.Plan.Rate)*lead.Seconds(), ranksPerLabel(s)))
 }
 
-var errReleased = api.Errorf(api.Unavailable, "a server that asks for this lease has been released, and must ask again")
-
 // enrolled returns the state of a log that has not halted, as of some instant during the call
 // at which every leaseholder that has not resigned was enrolled.
 func (l *leader) enrolled(ctx context.Context, leaseholders []protocol.Leaseholder) (*view, error) {
@@ -213,6 +209,7 @@ func (l *leader) enrolled(ctx context.Context, leaseholders []protocol.Leasehold
 		switch {
 		case leaseholder.Name == "":
 			servers = append(servers, state.Listed(l.env.Log())...)
+		case l.machine.resigned.has(leaseholder.Sender, l.env.Host.Uptime()): // it sent this before it resigned
 		case !leaseholder.Resigned:
 			servers = append(servers, state.Leaseholder{Name: leaseholder.Name, Process: leaseholder.Process})
 		}
@@ -228,23 +225,18 @@ func (l *leader) enrolled(ctx context.Context, leaseholders []protocol.Leasehold
 			return now, err
 		}
 	}
-	arriving, uptime := unenrolled(l.machine.view()), l.env.Host.Uptime()
-	admitted := slices.DeleteFunc(slices.Clone(arriving), func(s state.Leaseholder) bool { return !l.clearing.returns.admits(s, uptime) })
-	if len(admitted) < len(arriving) {
-		return nil, errReleased
-	}
 	// A commit confirms the leader's office too, so a distant server's first lease takes no further round trip.
-	if _, err := l.propose(ctx, &state.Enrol{Servers: admitted}); err != nil {
+	if _, err := l.propose(ctx, &state.Enrol{Servers: unenrolled(l.machine.view())}); err != nil {
 		return nil, err
 	}
 	now := l.machine.view()
 	if slices.ContainsFunc(servers, func(s state.Leaseholder) bool { return !now.Clearing.Has(state.Leaseholder{Name: s.Name}) }) {
-		return nil, errReleased
+		return nil, api.Errorf(api.Unavailable, "a server was released while it asked for a lease")
 	}
 	return now, now.refusal()
 }
 
-// declareOff implements protocol.DeclareOff. A server that does run is enrolled again once it has renewed for returnTime.
+// declareOff implements protocol.DeclareOff. A server that does run is enrolled again at its next renewal.
 func (l *leader) declareOff(ctx context.Context, names *[]string) (*rpc.None, error) {
 	for _, name := range *names {
 		l.env.Logger.Warn("the operator declares that a server is off, so a move no longer waits for it", "server", name)
@@ -258,9 +250,7 @@ func (l *leader) declareOff(ctx context.Context, names *[]string) (*rpc.None, er
 // release takes a resignation, or the operator's word. The size in a resignation matters only if the leader
 // does not know which process is enrolled, since a server that is still loading may know no size.
 func (l *leader) release(ctx context.Context, command *state.Release) (*rpc.None, error) {
-	if command.Process != 0 {
-		l.clearing.returns.resign(command.Name, command.Process)
-	}
+	l.machine.resigned.note(command.Process, l.env.Host.Uptime())
 	now, err := l.current(ctx)
 	if err != nil || !now.Clearing.Started {
 		return &rpc.None{}, err

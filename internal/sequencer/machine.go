@@ -29,6 +29,7 @@ type machine struct {
 	pacer    pacer
 	horizons leaseTerm[epoch.Rank]
 	voters   leaseTerm[uint64]
+	resigned resignations
 	latest   atomic.Pointer[view]
 }
 
@@ -93,6 +94,9 @@ func (m *machine) Apply(at consensus.Entry, encoded []byte) (state.Outcome, erro
 	command, err := state.ParseCommand(encoded)
 	if err != nil {
 		return state.Outcome{}, err
+	}
+	if release, ok := command.(*state.Release); ok {
+		m.resigned.note(release.Process, m.env.Host.Uptime())
 	}
 	outcome, before := m.state.Apply(command), m.view()
 	after := &view{m.state.Snapshot, m.state.Halted, m.state.Decided, before.openBytes + len(encoded), before.warm, before.pace}

@@ -7,14 +7,15 @@ The manual admitted it, and the tester of the suspects, a model, showed it as su
 **Cause.** Only sequencers told two processes apart, and only for voters. A running log's followers had the same gap.
 
 **Fix.** A replica that has no vote asks a few replicas of its log, and of the last log if its own is sealed, which process they find at its listed address. It exits and marks its folder if a peer finds another, and that peer has later files with
-another address, or once found this process there. A peer with old files or an old name server therefore stops no replacement. The peer dials only when the address or the asking process has changed.
+another address, or this process or its disk was once found there. A peer with old files or an old name server therefore stops no replacement that starts empty. The peer dials only when the address or the asking process has changed.
 
-**What is left.** A lookup server does not ask, since a shared one runs many logs in one process, and would need another way to stop. Nor does a lost machine exit if it boots again under a host name that now leads to its replacement, because
-it cannot tell that from being the replacement while names are stale. A process that has exited still has its values on disk, so the operator must wipe it as before.
+**What is left.** A lookup server does not ask, since a shared one runs many logs in one process, and would need another way to stop. A follower whose disk has never run this release has no record of
+being found, so it exits only if its address changed. A copy of a disk exits if every peer still finds the running original. A process that has exited still has its values on disk, so the operator must wipe it as before.
 
 **What failed.** Voters asked too at first, so that their peers would know them by the seal. `TestFeedsCopiesAndPhonesRequestsStayInTheirRegion` caught those calls crossing regions. A voter's having joined now stands for that.
+The first fix also kept in memory alone that a peer had found the process. A tester of the fixes, a model, showed that a machine which was dead when its host name moved then ran on once it booted. The file `incarnation` now records it, in its present format.
 
 **Cost.** Up to eight small calls every 5 s from each such replica.
 
-**Tests.** `TestAReplicaWithNoVoteStopsOnceItIsReplacedElsewhere`, `TestPeersWithOldFilesStopNoReplacement` and `TestASealedLogsReplicaStopsOnceItsCloneHasItsAddress` fail without the fix.
+**Tests.** `TestAReplicaWithNoVoteStopsOnceItIsReplacedElsewhere`, `TestPeersWithOldFilesStopNoReplacement`, `TestAReplicaThatWasDeadWhenItsNameMovedStopsOnceItBoots` and `TestASealedLogsReplicaStopsOnceItsCloneHasItsAddress` fail without the fix.
 The last had been replaced by a weaker test, and is back as it was. [The seeds and cases](../leases-after-the-fixes.md) are listed together.

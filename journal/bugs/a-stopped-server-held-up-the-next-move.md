@@ -7,15 +7,22 @@ Found by the tester of the lookup cells, a model, as cells/02, in plain use. Ano
 | Cause | Fix |
 | --- | --- |
 | A loading server knew no size, and the leader took its resignation for an old one. | The leader releases a matching process whatever size it names. The size counts only if the enrolled process is unknown. |
-| Only a draining node resigned, so a stopped instance or a failed role did not. | The follower resigns whenever its context ends, unless it was superseded. |
-| A renewal that had waited in a paused or cut-off upstream enrolled its server again. | A released server is enrolled again only once it has gone on asking for a second, or for five after a resignation. It gets no lease until then. |
+| Only a draining node resigned, so a stopped instance did not. | The follower resigns whenever it is stopped or superseded. |
+| A renewal that had waited in a paused or cut-off upstream enrolled its server again. | Each renewal now names its process, and the sequencers remember for ten minutes which processes resigned. |
+| A resignation had one try, which an election could outlast. | It is repeated for up to 5 s, while most sequencers answer. |
 
-The leader alone changed, and no command or snapshot did, so sequencers of 0.7.0 compute the same state.
+No command or snapshot changed, so sequencers of 0.7.0 compute the same state. A relay of 0.7.0 drops the new field, and its late renewals count as before.
 
-**Why not ignore late renewals.** A renewal names no process after the first, and a second process under the name may really be asking. It must not get a lease unenrolled, and refusing it for good would spoil every request that its relay shares with it.
-Late renewals come in a burst, and a running server keeps asking. A wrong guess only enrols a server that has gone, which is safe.
+**What failed.** The first design, in "Resign however a server stops, and enrol no late renewal", changed no call. It refused a released name until that had gone on asking for some seconds. A failed role resigned, and a superseded one did not.
+A tester of the fixes, a model, broke it twice within half an hour:
 
-**Cost.** A running server that is wrongly declared off has no renewal for a second, and its relay's renewals fail now and then in that time. A role that fails waits for one more call to the leader before it exits.
+- A replaced voter whose disk was full started, failed and resigned every 2 s. Each time that released the name, so the leader refused the healthy replacement, and every request that a relay shared with it.
+- A replaced follower booted, enrolled, and exited as superseded. Its number stayed enrolled, so its replacement could never resign.
 
-**Tests.** `TestAServerResignsHoweverItIsStopped` and `TestARenewalThatWaitedInAPausedUpstreamEnrolsNoServerThatHasResigned` fail without the fixes. `TestAServerThatIsDeclaredOffAndKeepsAskingIsEnrolledAgain` guards the other side.
-[The seeds and cases](../leases-after-the-fixes.md) are listed together.
+We had taken two processes under one name for a rarity, though it is what every replacement risks. Nothing is refused now, a failed role does not resign, and a superseded one does.
+We also considered enrolling whichever process asked last. Stopping an old machine would then release its replacement half the time.
+
+**Cost.** Up to ten bytes for each server in a renewal. A copy of a resigned process's memory is not enrolled for ten minutes, and rests on the clocks meanwhile, as any clone does.
+
+**Tests.** These fail without their fixes: `TestAServerResignsHoweverItIsStopped`, `TestARenewalThatWaitedInAPausedUpstreamEnrolsNoServerThatHasResigned`, `TestAResignationWaitsOutAnElection`,
+`TestASupersededFollowerLetsItsReplacementResign` and `TestAnEarlierMachinesResignationsCostItsReplacementNoLease`. [The seeds and cases](../leases-after-the-fixes.md) are listed together.

@@ -156,7 +156,7 @@ func (f *Follower) Run(ctx context.Context) (err error) {
 		if err := f.loadBorrowedVote(); err != nil {
 			return err
 		}
-		tasks = append(tasks, f.keepBorrowing, f.keepLookout)
+		tasks = append(tasks, f.keepBorrowing)
 	} else {
 		tasks = append(tasks, f.keepForwarding)
 	}

@@ -18,7 +18,7 @@ import (
 // rosterFile holds the last ID that the replica took.
 const rosterFile = "incarnation"
 
-// keepJoined has the sequencers take this process for the replica, and returns when they take another.
+// keepJoined has the other nodes take this process for the replica, and returns when they take another.
 func (f *Follower) keepJoined(ctx context.Context) error {
 	// A process that cannot open its store, as in another log's folder, changes no file and supersedes nobody.
 	if err := f.until(ctx, host.Forever, func() bool { return following(new(f.State())) || f.borrowed.offered.Load() }); err != nil {
@@ -27,6 +27,10 @@ func (f *Follower) keepJoined(ctx context.Context) error {
 	if err := f.roster.Load(); err != nil {
 		return err
 	}
+	return host.All(ctx, f.env.Host, f.joinAndWatch, f.keepLookout)
+}
+
+func (f *Follower) joinAndWatch(ctx context.Context) error {
 	for attempt := 1; !f.roster.Stamp().Joined; attempt++ {
 		wait := time.Second // nothing signals a change of layout
 		if f.isVoter() {
@@ -50,9 +54,9 @@ func (f *Follower) isVoter() bool { return f.Place().Votes() && !f.State().Seale
 // keepLookout returns when a replica that has no vote finds that it has been replaced.
 func (f *Follower) keepLookout(ctx context.Context) error { return f.roster.Lookout(ctx, f.lookouts) }
 
-// lookouts names a few replicas of this log, and of the last one, since a sealed log may have no other. A voter needs none.
+// lookouts names a few replicas of this log, and of the last one, since a sealed log may have no other. A voter needs none, and a lookup server has none.
 func (f *Follower) lookouts() []string {
-	if f.isVoter() {
+	if f.isVoter() || f.env.Self.Role != layout.Replica {
 		return nil
 	}
 	place := f.Place()

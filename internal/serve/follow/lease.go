@@ -2,7 +2,6 @@ package follow
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -61,35 +60,6 @@ func (f *Follower) standBy(ctx context.Context) error {
 		}
 	}
 	return ctx.Err()
-}
-
-// Resign gives up this process's lease for good, and tells the leader, so that no move waits for a server that was stopped.
-func (f *Follower) Resign(ctx context.Context) error {
-	if f.State().Sealed {
-		return nil
-	}
-	_, err := ToLeader(ctx, f, protocol.Resign, f.Leases.Resign(), callLimit)
-	return err
-}
-
-// resignAtEnd resigns once ctx ends, whatever has stopped the server, and even if its disk hangs.
-// A superseded process does not, since the name is now its successor's.
-func (f *Follower) resignAtEnd(ctx context.Context) error {
-	_ = f.env.Host.Wait(ctx, nil, host.Forever) // only ctx ends this
-	if !errors.Is(context.Cause(ctx), incarnation.ErrSuperseded) {
-		f.Leave(context.WithoutCancel(ctx))
-	}
-	return nil
-}
-
-// Leave resigns unless the process has already tried to, and logs a failure.
-func (f *Follower) Leave(ctx context.Context) {
-	if f.Leases.Leaseholder().Resigned {
-		return
-	}
-	if err := f.Resign(ctx); err != nil {
-		f.env.Logger.Warn("a move will wait for this server until it returns or is declared off, since no leader heard that it stops", "error", err)
-	}
 }
 
 // Incarnation implements lease.Server.

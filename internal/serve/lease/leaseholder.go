@@ -24,7 +24,7 @@ func newProcess() uint64 {
 // Leaseholder returns what this server tells the leader of itself. Every later lookup is decided accordingly.
 func (k *Keeper) Leaseholder() protocol.Leaseholder {
 	s := k.state.Load()
-	leaseholder := protocol.Leaseholder{Name: k.env.Self.Name, Horizon: s.lease.horizon, Voters: s.voters.Serial, Resigned: s.resigned, Incarnation: k.server.Incarnation()}
+	leaseholder := protocol.Leaseholder{Name: k.env.Self.Name, Sender: k.process, Horizon: s.lease.horizon, Voters: s.voters.Serial, Resigned: s.resigned, Incarnation: k.server.Incarnation()}
 	if !s.enrolled {
 		leaseholder.Process = k.process
 	}

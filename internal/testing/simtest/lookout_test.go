@@ -63,3 +63,22 @@ func TestPeersWithOldFilesStopNoReplacement(t *testing.T) {
 		t.Error("the earlier process still runs")
 	}
 }
+
+func TestAReplicaThatWasDeadWhenItsNameMovedStopsOnceItBoots(t *testing.T) {
+	c := start(t, 1, shape{logs: 2, sequencers: 3, movers: 1, followers: 1, cells: []int{1, 1, 1}, bits: 1})
+	c.accounts(3)
+	c.migrate("old", operator.Pace{})
+	c.dismissSequencers()
+	for _, dead := range c.machinesCalled([]string{"old-c-1", "old-d-1"}) {
+		dead.PowerCut()
+		replacement := c.clone([]*sim.Machine{dead})[0]
+		replacement.Disk.Wipe()
+		replacement.OnExit = func(err error) { c.fail("the replacement has stopped: %v", err) }
+		replacement.Restart()
+		c.awaitServing()
+		dead.Restart()
+		if c.Sleep(15 * time.Second); dead.Up() {
+			t.Errorf("the earlier machine of %s still runs", dead.Name)
+		}
+	}
+}

@@ -101,3 +101,50 @@ func TestAServerThatIsDeclaredOffAndKeepsAskingIsEnrolledAgain(t *testing.T) {
 		t.Errorf("the move waits for %v", c.heldUpBy())
 	}
 }
+
+func TestAResignationWaitsOutAnElection(t *testing.T) {
+	c := start(t, 1, shape{logs: 2, sequencers: 3, movers: 1, lookups: 1, cells: []int{1, 1, 1}, bits: 2})
+	c.accounts(4)
+	stop := c.startStoppable(c.Machine("old-lookup-1"))
+	c.awaitServing()
+	c.leader("old").Kill()
+	stop()
+	c.expectAnUnhinderedMove()
+}
+
+// replaceDeadFollower returns a follower's dead machine, and what stops the replacement that runs at another address.
+func replaceDeadFollower(t *testing.T) (c *cluster, dead *sim.Machine, stop func()) {
+	c = start(t, 1, shape{logs: 2, sequencers: 3, movers: 1, followers: 1, cells: []int{1, 1, 1}, bits: 2})
+	c.accounts(4)
+	dead = c.Machine("old-d-1")
+	replacement := c.replaceElsewhere(dead)
+	dead.OnExit = nil
+	dead.Kill()
+	stop = c.startStoppable(replacement)
+	c.awaitServing()
+	return c, dead, stop
+}
+
+func TestASupersededFollowerLetsItsReplacementResign(t *testing.T) {
+	c, dead, stop := replaceDeadFollower(t)
+	dead.Restart()
+	c.eventually(15*time.Second, "it is superseded", func() bool { return !dead.Up() })
+	c.Sleep(5 * time.Second)
+	stop()
+	c.expectAnUnhinderedMove()
+}
+
+func TestAnEarlierMachinesResignationsCostItsReplacementNoLease(t *testing.T) {
+	c, dead, _ := replaceDeadFollower(t)
+	label := c.accounts(5)[4]
+	c.Net.Intercept = func(m sim.Message) bool { return m.From != dead || m.Method != "address-holder" }
+	for range 5 {
+		stop := c.startStoppable(dead)
+		c.Sleep(500 * time.Millisecond)
+		stop()
+		c.Sleep(1500 * time.Millisecond)
+		if !c.givesValue("old-d-1", label, c.Now().Add(time.Hour)) {
+			t.Fatal("the replacement cannot reach the leader")
+		}
+	}
+}

@@ -15,6 +15,10 @@ import (
 // lookoutPause is the time between a replica's questions.
 const lookoutPause = 5 * time.Second
 
+// foundID is below every ID that a process takes. A Roster has some ID of its own node only once that disk's process
+// has been found at the node's address, and this one records that for a replica which never joins.
+var foundID = ID{Nonce: 1}
+
 // askHolder has a replica say which process it finds at the caller's address in its own files.
 var askHolder = rpc.Method[process, holder]{Name: "address-holder", Callers: []layout.Role{layout.Replica}, Foreign: true}
 
@@ -37,7 +41,7 @@ func (r *Roster) answerHolder(ctx context.Context, caller layout.Identity, askin
 	return &holder{*listed, found}, err
 }
 
-// Lookout returns ErrSuperseded once one of some peers shows that this process has been replaced.
+// Lookout returns ErrSuperseded once one of some peers shows that this process has been replaced. The Roster must be loaded.
 // A silent peer shows nothing, and nor does one whose files are older, or whose name server is behind.
 func (r *Roster) Lookout(ctx context.Context, peers func() []string) error {
 	foundBy := map[string]bool{}
@@ -50,9 +54,14 @@ func (r *Roster) Lookout(ctx context.Context, peers func() []string) error {
 			}
 		}
 		own, err := r.listingOf(r.env.Self.Name)
-		onlyJoined := len(foundBy) == 0 && r.Stamp().Joined // the log has just been sealed, and only its sequencers have looked
+		if len(foundBy) > 0 {
+			r.Learn(Table{r.env.Self.Name: foundID})
+			_ = r.Sync(ctx) // the next round tries again
+		}
+		// If no peer has found this process, an earlier one may have been found with this disk. A replacement starts with an empty disk.
+		onlyEarlier := len(foundBy) == 0 && !r.Stamp().Known[r.env.Self.Name].Legacy()
 		for i, h := range holders {
-			if err == nil && h != nil && h.Process != r.process && h.replaces(own, foundBy[names[i]] || onlyJoined) {
+			if err == nil && h != nil && h.Process != r.process && h.replaces(own, foundBy[names[i]] || onlyEarlier) {
 				return ErrSuperseded
 			}
 		}
@@ -75,7 +84,7 @@ func (r *Roster) askHolders(ctx context.Context, peers []string) []*holder {
 }
 
 // replaces reports whether a holder came after the asking process, which is another. Either later files have
-// moved the node, or the sequencers or the same peer once found the asking process at that address.
+// moved the node, or the asking process or its disk was once found at that address.
 func (h *holder) replaces(own *listing, foundBefore bool) bool {
 	if h.Listing.Address != own.Address {
 		return h.Listing.Revision > own.Revision

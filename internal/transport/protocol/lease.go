@@ -36,6 +36,8 @@ type Leaseholder struct {
 	Name string
 	// Process is a random number until the process has had its first lease, and then zero.
 	Process uint64
+	// Sender is that number in every request. It is zero from a server or a relay of release 0.7.0.
+	Sender uint64
 	// Horizon acknowledges that the server will never again answer alone for a label of a lower rank.
 	Horizon epoch.Rank
 	// Voters acknowledges that the server will never again take or give a word on the fence under a VoterSet with a lower serial number.
@@ -71,6 +73,11 @@ func (r *Renewal) Code(c *wire.Codec) {
 		c.Bool(&l.Resigned)
 		l.Incarnation.Code(c)
 	})
+	if !c.Reading() || c.Unread() > 0 {
+		for i := range r.Leaseholders {
+			wire.Uint(c, &r.Leaseholders[i].Sender)
+		}
+	}
 }
 
 // From returns the leaseholders of a request that a caller has sent.
