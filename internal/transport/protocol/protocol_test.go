@@ -50,7 +50,7 @@ var examples = []wire.Message{
 	&PullRequest{epoch.Cursor{Epochs: 2, Heads: 1}, epoch.Partition(1).Range(), nil},
 	&PullRequest{Share: &epoch.Share{Partitions: []epoch.Partition{1, 3}, Labels: []epoch.LabelHash{{7}}}},
 	&Promise{1, 2, 3, 4, tokenkey.Set{Revision: 5, Keys: []tokenkey.ID{"k"}, Provider: "p"}, kt.Hash{6}, VoterSet{7, 8}},
-	&Renewal{[]Leaseholder{{"a", 1, 2, 3, true, incarnation.ID{Number: 4, Nonce: 5}}}},
+	&Renewal{[]Leaseholder{{"a", 1, 6, 2, 3, true, incarnation.ID{Number: 4, Nonce: 5}}}},
 	&Resignation{1, 2},
 	&VotersFence{1, 2, 3},
 	&Submission{TokenKeys: []tokenkey.Use{{Revision: 5, Key: "k"}}, Class: UserUpdates},
@@ -79,7 +79,7 @@ func addedSince(example wire.Message) []int {
 		voters := len(wire.Append(nil, &example.Voters))
 		return []int{voters, voters + len(example.Chain), voters + len(example.Chain) + len(wire.Append(nil, &example.TokenKeys))}
 	case *Renewal:
-		return []int{len(wire.Append(nil, example))}
+		return []int{len(example.Leaseholders), len(wire.Append(nil, example))}
 	case *Submission:
 		return []int{1, 2 + len(wire.Append(nil, &example.TokenKeys[0]))}
 	case *Page:
