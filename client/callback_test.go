@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"io"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -119,6 +120,29 @@ func TestAttestFindsARegistrarThatTheAppDoesNotShip(t *testing.T) {
 				t.Fatalf("%d statements count: %v", counted, err)
 			}
 			p.restart()
+		}
+	})
+}
+
+// A server cuts a reply off after 30 s, which on a link of 64 kbit/s is 240 kB.
+func TestASyncEndsThoughLongRepliesAreCutShort(t *testing.T) {
+	knownbug.Expect(t, "unexpected EOF")
+	run(t, func(t *testing.T, d *directory) {
+		p, labels := d.phone(), make([][]byte, 200)
+		for i := range labels {
+			labels[i] = []byte(contactLabel(i))
+			d.logs[0].Put(labels[i], user(string(make([]byte, 2000))))
+		}
+		d.logs[0].Commit(time.Second)
+		p.network = func(_ string, _ *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+			reply, err := deliver()
+			if err == nil && len(reply.Body) > 240_000 {
+				return nil, io.ErrUnexpectedEOF
+			}
+			return reply, err
+		}
+		if _, err := p.Sync(ctx, labels); err != nil {
+			t.Error(err)
 		}
 	})
 }

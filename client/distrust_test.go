@@ -150,6 +150,27 @@ func TestAnOwnerIsGivenTheFlagUntilItChoosesAValue(t *testing.T) {
 	}
 }
 
+func TestARepairThatIsExpectedBeforeTheReportIsAcknowledgedHasNoFlag(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone(withRecoveryKey)
+		p.recoverTo(loseARevocation(p))
+		check(t, second(p.Monitor(ctx)))
+		p.await("a repair")
+		p.d.set("alice", "a repair")
+		p.expectReverted("a repair", 0, false)
+	})
+}
+
+func TestExpectingARevivedKeyUnwarnedHidesNoLoss(t *testing.T) {
+	run(t, func(_ *testing.T, d *directory) {
+		p := d.phone(withRecoveryKey)
+		p.recoverTo(loseARevocation(p))
+		p.expect("bob", "", 0)
+		p.await("a stolen key")
+		p.expectReverted("a stolen key", 0, true)
+	})
+}
+
 // Release 0.7.0 stored these states after the stories that their names tell.
 func TestAStateOfRelease070KeepsItsFlags(t *testing.T) {
 	for name, flagged := range map[string]bool{

@@ -81,7 +81,7 @@ func arm(s *state.State, label []byte, digest kt.Hash, deadline, now kt.Timestam
 	a, err := state.Expecting(s, label, digest, deadline, now)
 	if a != nil {
 		s.SetAccount(a)
-		state.Choose(s, label, digest)
+		state.TrustExpected(s, label, digest)
 	}
 	return err
 }

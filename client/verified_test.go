@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"fmt"
 	"testing"
 
 	"keyferry.example/keyferry/api"
@@ -59,6 +60,34 @@ func TestARecoveryIsComparedWithTheGreatestVersionThatAnyCallHasVerified(t *test
 				p.expectReverted("a stolen key", 0, story.flagged)
 			})
 		})
+	}
+}
+
+func TestAVersionThatIsReadAfterItsLabelHasMovedIsComparedToo(t *testing.T) {
+	for name, move := range map[string]func(*phone){
+		"its log is closed": func(p *phone) { p.d.migrate(); p.monitor() },
+		"only its tombstone is known": func(p *phone) {
+			p.d.declare()
+			p.d.move("alice")
+			p.d.logs[1].down = true
+			expectRefusal(p.t, second(p.Lookup(ctx, []byte("alice"))))
+		},
+	} {
+		for version, flagged := range map[kt.Version]bool{0: false, 1: true} {
+			t.Run(fmt.Sprint(name, ", version ", version), func(t *testing.T) {
+				run(t, func(t *testing.T, d *directory) {
+					p := d.phone(withRecoveryKey)
+					d.set("alice", "a stolen key")
+					p.expect("alice", "a stolen key", 0)
+					kept := d.fork()
+					d.set("alice", "a good key")
+					move(p)
+					check(t, second(p.LookupVersion(ctx, 0, []byte("alice"), version)))
+					p.recoverTo(kept)
+					p.expectReverted("a stolen key", 0, flagged)
+				})
+			})
+		}
 	}
 }
 

@@ -64,6 +64,7 @@ func (p *phone) recounts() string {
 		switch {
 		case change.Lie != "":
 			words, err = append(words, "!"), nil
+		case change.Caveat == client.CaveatRecovered:
 		case change.Caveat != "":
 			words = append(words, "overdue")
 		case change.Withheld:
@@ -97,6 +98,9 @@ func TestAWithheldVersionSettlesNothing(t *testing.T) {
 		"+S +T ~S ?B wait ~S":             "? T|!",
 		"?B +B +T wait ~B erase ~":        "? T overdue|(erased) !",
 		"?B +B +T wait ~B migrate gone ~": "? T overdue|",
+		"?B +B +T ~B recover wait ~ ~":    "? T|overdue|",
+		"+B +T ~B ?C recover wait ~":      "? T|!",
+		"+B +T ~B recover ~ ?C wait ~":    "? T||!",
 		"+S >F ~S ~ ~":                    "? F|S !|",
 		"+S >S ~S ~ ~":                    "? S|S|",
 		"+S > ~S ~":                       "?|S !",
@@ -120,12 +124,13 @@ func TestAWithheldVersionSettlesNothing(t *testing.T) {
 
 func tellWithheld(d *directory, story string) string {
 	d.set("alice", "A")
-	p := d.phone()
+	p := d.phone(withRecoveryKey)
 	p.own("alice")
 	p.monitor()
 	steps := map[string]func(){
 		"wait": func() { d.sleep(2) }, "month": func() { d.sleep(30) }, "migrate": d.migrate,
-		"erase": func() { d.erase("alice") }, "gone": func() { d.retire(0) },
+		"recover": func() { p.recoverTo(d); d.logs[0].sealed, d.logs[0].down = true, true },
+		"erase":   func() { d.erase("alice") }, "gone": func() { d.retire(0) },
 	}
 	var told []string
 	for step := range strings.FieldsSeq(story) {
@@ -148,6 +153,15 @@ func tellWithheld(d *directory, story string) string {
 		}
 	}
 	return strings.Join(told, "|")
+}
+
+func TestAnExpectedValueThatIsWithheldAmongTooManyIsNoAlarm(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		told := tellWithheld(d, "?B +B"+strings.Repeat(" +S", 64)+" +T ~BS ~ wait ~")
+		if strings.Contains(told, "!") || !strings.HasSuffix(told, "|overdue") {
+			t.Errorf("the owner was told %q", told)
+		}
+	})
 }
 
 func TestAnExpectThatFailsLeavesNothingArmed(t *testing.T) {

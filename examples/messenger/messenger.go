@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -63,7 +64,7 @@ func (m *messenger) lookUp(ctx context.Context, contacts []string) error {
 
 func (m *messenger) describeContact(r client.Result) string {
 	switch {
-	case errors.As(r.Err, new(*client.RevertedError)):
+	case errors.As(r.Err, new(*client.RevertedError)), r.Err == nil && m.suspect(r.Answer):
 		return "WARNING: a recovery may have brought back a revoked key, so until you run trust, none is shown"
 	case r.Err != nil:
 		return "unknown for now"
@@ -73,19 +74,32 @@ func (m *messenger) describeContact(r client.Result) string {
 	return "has no account"
 }
 
-var errOtherKeys = errors.New("the directory has other keys for that contact, so it is still distrusted")
+var errOtherKeys = errors.New("the directory has other keys for that contact")
 
 // trust takes the keys that a contact has told the user in some other way, and ends the contact's warning if the directory agrees.
 func (m *messenger) trust(ctx context.Context, contact string, keys []string) error {
-	_, err := m.directory.Lookup(ctx, []byte(contact))
-	reverted, flagged := errors.AsType[*client.RevertedError](err)
-	if !flagged {
+	answer, err := m.directory.Lookup(ctx, []byte(contact))
+	if reverted, flagged := errors.AsType[*client.RevertedError](err); flagged {
+		answer = reverted.Answer
+	} else if err != nil {
 		return err
 	}
-	if !slices.EqualFunc(keysIn(reverted.Answer.Value), keys, func(key deviceKey, told string) bool { return key.String() == told }) {
+	if !slices.EqualFunc(keysIn(answer.Value), keys, func(key deviceKey, told string) bool { return key.String() == told }) {
 		return errOtherKeys
 	}
-	return m.directory.Acknowledge(ctx, reverted.Answer)
+	return errors.Join(m.directory.Acknowledge(ctx, answer), os.RemoveAll(m.oldNote(answer)))
+}
+
+// oldNote names the file by which this app's release 0.7.0 distrusted a value. That release's client kept no record
+// of some such values, so the file counts until the user has checked the value. A new app needs none of this.
+func (m *messenger) oldNote(a client.Answer) string {
+	return filepath.Join(m.home, fmt.Sprintf("distrusted-%x", sha256.Sum256(fmt.Appendf(nil, "%q %q", a.Label, a.Value))))
+}
+
+// suspect reports whether a recovery may have brought back a revoked key in a value.
+func (m *messenger) suspect(a client.Answer) bool {
+	_, err := os.Stat(m.oldNote(a))
+	return a.Reverted || !errors.Is(err, fs.ErrNotExist)
 }
 
 // check catches up, and warns of every change to the account that this device did not make.

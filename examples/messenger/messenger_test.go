@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -231,6 +232,14 @@ func TestMessengerAfterMishaps(t *testing.T) {
 	d.expect("bob/phone", "contacts alice", 0, `^"alice": \[\w+\], as of`)
 	d.expect("carol/phone", "contacts alice", 0, `none is shown`)
 	d.expect("dave/phone", "contacts alice", 0, `none is shown`)
+
+	// Release 0.7.0 of the app has left a note of a value, of which its client kept no record.
+	d.operate("update", "--device", "thief", "gus", strings.Repeat("s", 32))
+	note := fmt.Sprintf("distrusted-%x", sha256.Sum256(fmt.Appendf(nil, `"gus" "%s"`, strings.Repeat("s", 32))))
+	os.WriteFile(filepath.Join(d.dir, "bob/phone", note), nil, 0o600)
+	d.expect("bob/phone", "contacts gus", 0, `none is shown`)
+	d.expect("bob/phone", "trust gus 7373737373737373", 0, `^$`)
+	d.expect("bob/phone", "contacts gus", 0, `\[(73){8}\]`)
 }
 
 func TestPublicFileThatIsNotOne(t *testing.T) {

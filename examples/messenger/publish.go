@@ -73,7 +73,7 @@ func settles(err error) bool {
 
 // soundIn reports whether a value has this device's key, and not because a recovery may have brought that back.
 func (m *messenger) soundIn(a client.Answer) bool {
-	return slices.Contains(keysIn(a.Value), m.key) && !a.Reverted
+	return slices.Contains(keysIn(a.Value), m.key) && !m.suspect(a)
 }
 
 // resume repeats the edit that an earlier run left, if any, and returns the account's latest value.
@@ -117,7 +117,7 @@ func follows(a, b client.Answer) bool {
 // add offers the account's keys with this device's. It returns that value if it is saved, or else the one that won.
 func (m *messenger) add(ctx context.Context, current client.Answer) (_ client.Answer, saved bool, _ error) {
 	kept := current.Value[:len(current.Value)-len(current.Value)%len(m.key)] // an incomplete key is no device's
-	if current.Reverted {
+	if m.suspect(current) {
 		fmt.Fprintln(m.out, "WARNING: a recovery may have brought back a revoked key, so your other devices have to publish again")
 		kept = nil
 	}
@@ -147,5 +147,5 @@ func (m *messenger) replace(ctx context.Context, e edit) (_ client.Answer, saved
 	case lost:
 		return answer, false, nil
 	}
-	return answer, true, nil
+	return answer, true, os.RemoveAll(m.oldNote(e.Previous))
 }

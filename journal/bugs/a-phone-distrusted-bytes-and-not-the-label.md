@@ -9,7 +9,7 @@ the contact woke. Acknowledging `Own`'s flagged answer also ended the flag, whic
 **Cause.** What outlasted the report was one digest, taken only from a caveat about version 0.
 
 **Fix.** The device distrusts the label, in every call. [The decision](../distrusting-a-label.md) has the rule and its argument.
-The four example apps kept notes of their own to make up for the gap, and those notes are gone. The messenger, the page and
+The four example apps kept notes of their own to make up for the gap, and write none now. The messenger, the page and
 `keyferry lookup` each gained a way for the user to say that a value is checked, since a contact's repair no longer ends the flag.
 
 **Tests.** `client/distrust_test.go`. All but `TestTheLastVerifiedValuesReturnEndsTheDistrust` failed on 0.7.0. The states
@@ -20,5 +20,14 @@ the revived key. Both cases and their controls pass.
 acknowledged. They now require the flag, and then end it by a check or a save: `TestAFlagLastsUntilItsCaveatIsAcknowledged`,
 `TestAnOwnerIsWarnedOfAnEditOfARevivedKey`, `TestARepeatDoesNotCallARevivedKeySaved` and
 `TestARevivedKeyIsWithheldUntilItIsReplacedOrChecked`.
+
+**Two faults in the first fix,** found by a tester, a model.
+
+- The examples stopped reading their old notes too. For a flagged value other than the copy, such a note was all that 0.7.0 had kept, so the
+  upgraded messenger showed a revoked key. They now honour a note until the value is checked or replaced. `TestMessengerAfterMishaps` covers the messenger,
+  and no test covers the old notes of the page, Kotlin or Swift.
+- A repair that was expected before the report's acknowledgement got a caveat of its own, and so was no longer sound. `Expect` now tells the mark, as
+  `Replace` does, unless the label is both uncompared and unwarned: the value could then be the revived one.
+  `TestARepairThatIsExpectedBeforeTheReportIsAcknowledgedHasNoFlag` failed before.
 
 **Cost.** Each contact that saw a loss must check that label once, even after an honest repair.

@@ -10,6 +10,8 @@ Class 1. **Found** by a tester, a model, on real processes.
 
 **Test.** `TestARecoveryIsComparedWithTheGreatestVersionThatAnyCallHasVerified`, three of whose four stories fail without the fix.
 
-**What remains.** A device keeps nothing of a log that it has closed, so it does not remember a version that it reads there afterwards.
+**The first fix fell short,** as a second tester showed. It kept nothing once the device had met the label's tombstone or closed the log. The kept value has
+lost its number by then, so if the two differ the device now keeps a digest that matches neither. `TestAVersionThatIsReadAfterItsLabelHasMovedIsComparedToo` failed before.
 
 **Cost.** A device that has read only an old version of a label flags that label after a recovery that loses any of its heads.
+So does one that has read another value in a log which the label has left, until it looks the label up again.

@@ -27,6 +27,10 @@ Both cases and their controls pass.
 **What the search found.** With seed 47, an owner's `Own` met its own copy withheld, and the next `Monitor` reported that earlier key as
 a change, although the app had never heard that it was withheld. A true copy is now reported only if the app has acknowledged the first notice.
 
+**What a tester found,** a model. The false alarm came back if the device gave the withheld version up before the deadline, because a recovery ended
+its log or 64 later versions were withheld too. The expectation now notes that, and ends in `CaveatOverdue`. A story with a recovery and
+`TestAnExpectedValueThatIsWithheldAmongTooManyIsNoAlarm` failed before.
+
 **What remains.** A version from before the device joined is not asked for again, so a copy is not compared with it if it is withheld.
 
 **Cost.** About 150 bytes of state for each check that waits.

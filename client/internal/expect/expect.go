@@ -34,6 +34,8 @@ type Expectation struct {
 	Overtaken bool
 	// Made is the time of the call. No head that the device held then is later.
 	Made kt.Timestamp
+	// Obscured says that a later version than After was withheld, and that the device will never read it.
+	Obscured bool
 }
 
 // State is all that a device stores about its expectations of a label. A copy shares nothing that either changes.
@@ -63,7 +65,7 @@ func (s *State) Overdue(at kt.Timestamp) bool {
 func (s *State) Add(digest kt.Hash, made, deadline kt.Timestamp, after update.Place) {
 	overtaken := slices.ContainsFunc(s.all, func(e Expectation) bool { return e.Digest == digest && e.Overtaken })
 	forgotten := max(s.ended-MostAwaited, 0)
-	s.all, s.ended = append(slices.Clip(s.all[forgotten:]), Expectation{digest, deadline, after, overtaken, made}), s.ended-forgotten
+	s.all, s.ended = append(slices.Clip(s.all[forgotten:]), Expectation{digest, deadline, after, overtaken, made, false}), s.ended-forgotten
 }
 
 // Withdraw stops awaiting a value.
@@ -113,10 +115,24 @@ func (s *State) Overtake(by update.Place) {
 	}
 }
 
+// Obscure takes the place of a withheld version that the device has had to give up. It may have held any value that was awaited before it.
+func (s *State) Obscure(lost update.Place) {
+	s.all = slices.Clone(s.all)
+	for i, e := range s.Awaited() {
+		s.all[s.ended+i].Obscured = e.Obscured || lost.After(e.After)
+	}
+}
+
+// IsObscured reports whether some awaited value is.
+func (s *State) IsObscured() bool {
+	return slices.ContainsFunc(s.Awaited(), func(e Expectation) bool { return e.Obscured })
+}
+
 // Miss is an expectation whose deadline has passed, and which no version that the device has read accounts for.
 type Miss struct {
-	After   update.Place // as in the expectation
-	Digests []kt.Hash    // of its value, and of those that were expected later
+	After    update.Place // as in the expectation
+	Obscured bool         // likewise
+	Digests  []kt.Hash    // of its value, and of those that were expected later
 }
 
 // Expire takes the label's content in a signed entry, and that entry's time. It ends each expectation that was due before
@@ -126,7 +142,7 @@ func (s *State) Expire(current update.Content, at kt.Timestamp) (miss Miss, miss
 	due := -1
 	for i, e := range s.Awaited() {
 		if e.Deadline < at {
-			due, miss = i, Miss{After: e.After}
+			due, miss = i, Miss{After: e.After, Obscured: e.Obscured}
 		}
 		miss.Digests = append(miss.Digests, e.Digest)
 	}
@@ -187,6 +203,13 @@ func (s *State) Code(c *wire.Codec) {
 	wire.Uint(c, &s.ended)
 	c.Require(s.ended <= len(s.all))
 	wire.Slice(c, &s.revoked, func(f *uint32, c *wire.Codec) { wire.Uint(c, f) })
+}
+
+// CodeFormat12 codes the field that format 12 added.
+func (s *State) CodeFormat12(c *wire.Codec) {
+	for i := range s.all {
+		c.Bool(&s.all[i].Obscured)
+	}
 }
 
 // CodeFormat9 codes the field that format 9 added.

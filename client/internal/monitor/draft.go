@@ -184,9 +184,15 @@ func (d *draft) take(version kt.Version, stored []byte, opening kt.Opening, comm
 		}
 	}
 	if slices.ContainsFunc(d.notices[told:], func(n state.Notice) bool { return n.Withheld }) {
-		d.Erasures.Withhold(state.Withheld{VersionID: id, Commitment: commitment})
+		dropped := d.Erasures.Withhold(state.Withheld{VersionID: id, Commitment: commitment})
+		d.Expected.Obscure(d.placeOf(dropped.VersionID))
 	}
 	return nil
+}
+
+// placeOf returns where a version is. One whose log is not in the chain comes before all others.
+func (d *draft) placeOf(id state.VersionID) update.Place {
+	return update.Place{Log: slices.Index(d.logs, id.Log), Versions: uint64(id.Version) + 1}
 }
 
 // lastIsWithheld reports whether the last version that the ownership has read came without its value, which may yet be shown.

@@ -35,10 +35,13 @@ func (d *draft) expire(at kt.Timestamp) {
 	if !missed {
 		return
 	}
+	if miss.Obscured {
+		d.report(state.Notice{Caveat: state.CaveatOverdue})
+		return
+	}
 	check := state.Suspense{Lie: state.LieUnpublished, About: state.VersionID{Log: d.r.Log.ID}, Digests: miss.Digests}
 	for _, w := range d.Erasures.Withheld {
-		place := update.Place{Log: slices.Index(d.logs, w.Log), Versions: uint64(w.Version) + 1}
-		if place.After(miss.After) || d.lastIsWithheld() && w.VersionID == d.Erasures.Last {
+		if d.placeOf(w.VersionID).After(miss.After) || d.lastIsWithheld() && w.VersionID == d.Erasures.Last {
 			check.Versions = append(check.Versions, w.VersionID)
 		}
 	}

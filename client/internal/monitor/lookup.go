@@ -159,27 +159,25 @@ func LookUpVersion(label []byte, version kt.Version, found *Sighting) Task {
 		if r.State.Accounts[string(label)] != nil { // a lookup token may be for the latest values only
 			r.claimToken(label)
 		}
-		r.ask(&versionSearch{exactly(label, version), found, r.Log.Contacts[string(label)]})
+		r.ask(&versionSearch{exactly(label, version), found})
 	})
 }
 
 type versionSearch struct {
 	search
-	into  *Sighting
-	known state.Contact // as the round was planned
+	into *Sighting
 }
 
-// judge also keeps a version that is later than any that the log has shown before, since a recovery could take it back.
 func (q *versionSearch) judge(r *Round) error {
-	s, trust := q.found, r.State.Trust
-	r.note(q.label, state.Contact{Watch: s.Watch, Ticket: s.Ticket})
-	if trust.Recoverable && s.Versions() > q.known.Versions && !q.known.Moved() && s.Opened.Kind != chain.KindTombstone {
-		r.note(q.label, s.withValue(state.Contact{Versions: s.Versions()}, trust))
-	}
+	r.note(q.label, state.Contact{Watch: q.found.Watch, Ticket: q.found.Ticket})
 	return nil
 }
 
-func (q *versionSearch) apply(*state.State, *state.Log) { *q.into = q.found }
+func (q *versionSearch) apply(s *state.State, l *state.Log) {
+	if *q.into = q.found; s.Trust.Recoverable && !q.found.Absent && q.found.Opened.Kind != chain.KindTombstone {
+		state.SeeVersion(s, l, string(q.label), q.found.withValue(state.Contact{Versions: q.found.Versions()}, s.Trust))
+	}
+}
 
 // A device that cannot tell which labels have moved goes by the ones that it has met. A tombstone
 // earns it some searches ahead, and each label that is still in the old log uses one up. So it wastes

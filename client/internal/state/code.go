@@ -154,12 +154,15 @@ func (a *Account) codeLater(c *wire.Codec) bool {
 	}
 	a.Writes.CodeFormat9(c)
 	a.Expected.CodeFormat9(c)
-	erasures := c.Reading() || !a.Erasures.isZero()
+	erasures := c.Reading() || !a.Erasures.isZero() || a.Expected.IsObscured()
 	if !ends(c) && (erasures || a.Copy != kt.Hash{}) {
 		c.Fixed(a.Copy[:])
 	}
 	if !ends(c) && erasures { // since format 11
 		a.Erasures.code(c)
+	}
+	if !ends(c) && erasures {
+		a.Expected.CodeFormat12(c)
 	}
 	return true
 }

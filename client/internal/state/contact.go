@@ -98,6 +98,33 @@ func (s *State) SetContact(l *Log, label string, known Contact) {
 	s.touch(kindContact, uint64(l.Index), label)
 }
 
+// SeeVersion takes a value that a search for one version has shown in a log. A recovery could take it back, unless the device
+// has verified a later one. A value that was kept past a tombstone or a closing has lost its number. If the two
+// differ, the device cannot tell which came last, and so keeps a digest that matches neither.
+func SeeVersion(s *State, l *Log, label string, shown Contact) {
+	var holder *Log // the last log that has a value of the label's, or else the first that is open
+	for _, later := range s.Logs[l.Index:] {
+		if later.Contacts[label].verified() != (kt.Hash{}) || holder == nil && later.History == Open {
+			holder = later
+		}
+	}
+	if holder == nil {
+		return
+	}
+	switch known := holder.Contacts[label]; {
+	case holder == l && !known.Moved() && shown.Versions > known.Versions:
+		known.Versions, known.Value, known.Copy = shown.Versions, shown.Value, shown.Copy
+		s.SetContact(holder, label, known)
+	case known.Versions > 0 && !known.Moved(), known.Value == shown.Value:
+	default:
+		if known.Value != (kt.Hash{}) {
+			shown.Value, shown.Copy = unkept, kt.Hash{}
+		}
+		known.Value, known.Copy = shown.Value, shown.Copy
+		s.SetContact(holder, label, known)
+	}
+}
+
 // ForgetContacts drops all that is known of a closed log's contacts, apart from their values.
 func (s *State) ForgetContacts(l *Log) {
 	later := s.Logs[l.Index+1:]

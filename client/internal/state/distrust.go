@@ -63,8 +63,8 @@ func Distrusts(s *State, label []byte, digest kt.Hash) bool {
 	return distrusted && !slices.Contains(d.Sound, digest)
 }
 
-// Choose takes the digest of a value that the app is having written, which is sound if the label is distrusted.
-func Choose(s *State, label []byte, digest kt.Hash) {
+// choose takes the digest of a value that the app is having written, which is sound if the label is distrusted.
+func choose(s *State, label []byte, digest kt.Hash) {
 	if Distrusts(s, label, digest) {
 		sound := s.Distrusted[string(label)].Sound
 		setDistrust(s, label, Distrust{append(slices.Clip(sound[max(len(sound)+1-mostSound, 0):]), digest)})
@@ -108,7 +108,7 @@ func inferDistrust(s *State, hadRecords bool) {
 	for label := range s.Distrusted {
 		for _, digest := range s.Recovery.Marks[label].Trusted {
 			if !s.Reverted.hasDigest(label, digest) {
-				Choose(s, []byte(label), digest)
+				choose(s, []byte(label), digest)
 			}
 		}
 		if a := s.Accounts[label]; a != nil && a.Writes.Own.Log >= 0 && a.Writes.Own.Versions > 1 { // the device has saved over the copy

@@ -52,9 +52,19 @@ func (s *State) Compared(label string) {
 }
 
 // TrustSent notes a value that the device is about to send for a label, if that is marked or distrusted.
-func (s *State) TrustSent(label, value []byte) {
-	Choose(s, label, digestOfValue(value))
-	if m, digest := s.Recovery.Marks[string(label)], digestOfValue(value); s.Recovery.Suspects(label, digest) {
+func (s *State) TrustSent(label, value []byte) { trustChosen(s, label, digestOfValue(value)) }
+
+// TrustExpected is TrustSent for the digest of a value that the account service is to write. Expect makes no request, so it cannot
+// compare the label first. Until the device has done that or warned of the label, the value may be the revived one, and is not trusted.
+func TrustExpected(s *State, label []byte, digest kt.Hash) {
+	if _, warned := s.Distrusted[string(label)]; warned || !s.Recovery.Marks[string(label)].Uncompared() {
+		trustChosen(s, label, digest)
+	}
+}
+
+func trustChosen(s *State, label []byte, digest kt.Hash) {
+	choose(s, label, digest)
+	if m := s.Recovery.Marks[string(label)]; s.Recovery.Suspects(label, digest) {
 		setMark(s, string(label), Mark{m.Last, append(slices.Clip(m.Trusted), digest), m.Met, m.Copy})
 	}
 }

@@ -162,6 +162,11 @@ func (s *State) StartFrom(dropped int, first *Identity) error {
 // without returns an account without the first logs.
 func (s *State) without(a *Account, left []*Log) *Account {
 	a = a.Clone()
+	for _, w := range a.Erasures.Withheld {
+		if place, ok := placeOf(s, w.VersionID); ok && place.Log < len(left) {
+			a.Expected.Obscure(place)
+		}
+	}
 	names := make([]kt.Hash, len(left))
 	for i, l := range left {
 		a, names[i] = s.past(a, l), l.ID

@@ -37,17 +37,18 @@ type Erasures struct {
 	Suspended []Suspense // each of whose versions is among Withheld
 }
 
-// Withhold notes a version whose value is to be asked for again.
-func (e *Erasures) Withhold(w Withheld) {
+// Withhold notes a version whose value is to be asked for again. It returns the version that it has given up to make room, or zero.
+func (e *Erasures) Withhold(w Withheld) (dropped Withheld) {
 	if slices.Contains(e.Withheld, w) {
-		return
+		return dropped
 	}
 	if len(e.Withheld) >= mostWithheld {
-		dropped := e.Withheld[max(slices.IndexFunc(e.Withheld, func(w Withheld) bool { return !e.awaitsCopy(w.VersionID) }), 0)]
+		dropped = e.Withheld[max(slices.IndexFunc(e.Withheld, func(w Withheld) bool { return !e.awaitsCopy(w.VersionID) }), 0)]
 		e.forget(dropped.VersionID)
 		e.Suspended = slices.DeleteFunc(slices.Clone(e.Suspended), func(c Suspense) bool { return c.needs(dropped.VersionID) })
 	}
 	e.Withheld = append(slices.Clip(e.Withheld), w)
+	return dropped
 }
 
 // Lacks reports whether a version is withheld.

@@ -29,11 +29,15 @@ function ask(title, lines, choices) {
   });
 }
 
+/** Names the note by which this page's release 0.7.0 distrusted a value. It counts until the user has checked that. */
+const oldNote = ({ label, value }) => `distrusted ${label} ${value}`;
+
 function describeAnswer({ label, found, erased, value, version, head, reverted }) {
   const state = found ? `is ${quote(value)}, version ${version}` : erased ? "was erased" : "has no value";
+  const revived = reverted || localStorage.getItem(oldNote({ label, value })) !== null;
   return [
     `${quote(label)} ${state}, in log ${head.log} at size ${head.size}.`,
-    reverted ? " A recovery may have undone a later change, so check it with its owner." : "",
+    revived ? " A recovery may have undone a later change, so check it with its owner." : "",
   ].join("");
 }
 
@@ -101,6 +105,7 @@ async function trust(phone, label, value) {
   const answer = await lookUp(phone, label);
   if (text(answer.value) !== value) return say(`That is not the value: ${describeAnswer(answer)}`, "problem");
   await phone.acknowledge(answer);
+  localStorage.removeItem(oldNote(answer));
   say(`Checked: ${quote(answer.label)} is ${quote(answer.value)}.`);
 }
 
@@ -119,6 +124,7 @@ async function save(phone, label, value) {
   try {
     const saved = await phone.replace(bases.get(label), value);
     bases.set(label, saved);
+    localStorage.removeItem(oldNote(saved));
     say(`Saved and verified: ${describeAnswer(saved)}`);
     await phone.acknowledge(saved);
   } catch (error) {

@@ -9,15 +9,16 @@ import keyferry.Options
 import keyferry.Tokens
 import java.io.Closeable
 import java.io.File
+import java.security.MessageDigest
 
 /** Pass the public.json from the app's assets, and a file in Context.noBackupFilesDir. */
-class Directory(bundle: ByteArray, state: File, tokens: Tokens) : Closeable {
+class Directory(bundle: ByteArray, private val state: File, tokens: Tokens) : Closeable {
     val client = Keyferry.open(Options(bundle, state.path, tokens))
 
     /** Returns a user's key, or null if the directory proves that there is none. */
     fun keyOf(user: String): ByteArray? {
         val answer = lookUp(user)
-        if (answer.reverted) throw SecurityException("have the user check this key another way")
+        if (suspect(answer)) throw SecurityException("have the user check this key another way")
         return if (answer.found) answer.value ?: ByteArray(0) else null
     }
 
@@ -25,6 +26,15 @@ class Directory(bundle: ByteArray, state: File, tokens: Tokens) : Closeable {
     fun trust(user: String, key: ByteArray?) {
         val answer = lookUp(user)
         if (answer.value.contentEquals(key)) client.acknowledgeAnswer(answer)
+        oldNote(user.toByteArray(), key).delete()
+    }
+
+    private fun suspect(answer: Answer) = answer.reverted || oldNote(answer.label, answer.value).exists()
+
+    /** Release 0.7.0 of this app distrusted a value by this file, which counts until the user has checked it. A new app needs none. */
+    private fun oldNote(label: ByteArray, value: ByteArray?): File {
+        val digest = MessageDigest.getInstance("SHA-256").digest(byteArrayOf(label.size.toByte()) + label + (value ?: ByteArray(0)))
+        return File("${state.path}.distrusted-${digest.joinToString("") { "%02x".format(it) }}")
     }
 
     private fun lookUp(user: String): Answer = try {
@@ -41,10 +51,12 @@ class Directory(bundle: ByteArray, state: File, tokens: Tokens) : Closeable {
         var previous = client.own(null, user.toByteArray())
         var tries = 10 // a thief with the user's token could win every race
         while (true) {
-            val kept = previous.value?.takeUnless { previous.reverted } ?: ByteArray(0) // a recovery may have revived a revoked key
+            val kept = previous.value?.takeUnless { suspect(previous) } ?: ByteArray(0) // a recovery may have revived a revoked key
             if (key.toList() in kept.toList().chunked(key.size)) return
             try {
-                return client.acknowledgeAnswer(client.replace(null, previous, kept + key))
+                client.acknowledgeAnswer(client.replace(null, previous, kept + key))
+                oldNote(previous.label, previous.value).delete() // the key alone may be that very value
+                return
             } catch (thrown: Exception) {
                 val failure = Keyferry.explain(thrown)
                 if (failure.kind != Keyferry.KindConflict || failure.maybeSaved || --tries == 0) throw thrown
