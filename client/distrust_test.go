@@ -122,6 +122,21 @@ func TestACheckFromBeforeARecoveryEndsNoDistrust(t *testing.T) {
 	})
 }
 
+func TestNoValueStaysSoundThroughASecondRecovery(t *testing.T) {
+	run(t, func(_ *testing.T, d *directory) {
+		p := d.distrusting(loseAContactsRevocation)
+		p.d.set("alice", "a good key")
+		kept := p.d.fork()
+		p.d.set("alice", "its revocation")
+		p.refusedLookup("its revocation")
+		p.recoverTo(kept)
+		p.d.set("alice", "an edit")
+		p.heed()
+		p.d.set("alice", "a good key")
+		p.refusedLookup("a good key")
+	})
+}
+
 func TestAnOwnerIsGivenTheFlagUntilItChoosesAValue(t *testing.T) {
 	for name, choose := range map[string]func(*phone, client.Answer){
 		"it saves one": func(p *phone, base client.Answer) { check(p.t, second(p.Replace(ctx, base, []byte("a repair")))) },

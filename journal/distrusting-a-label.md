@@ -22,6 +22,8 @@ An update is a compare-and-set, so each value after a sound or checked one was d
 A second recovery could lose that sound or checked value. If the device has seen it, the new mark holds it, and raises a new
 caveat. If the user is still checking it, the answer's `Outcome` no longer matches, since it includes the notice's number.
 A label that is distrusted already takes no sound value from a later mark, whose last value may be one that was only seen flagged.
+It also loses the sound values that it had. We first kept those, and a tester, a model, showed a value that was sound after one recovery, was then
+revoked, and came back unflagged after a second. `TestNoValueStaysSoundThroughASecondRecovery` failed before.
 
 ## Options
 

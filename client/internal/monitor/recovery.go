@@ -34,6 +34,7 @@ func Adopt(s *state.State, notice *chain.Notice) error {
 		s.Mark(label, m.Last, m.Met)
 	}
 	rememberContacts(s)
+	state.DoubtSound(s)
 	// A record that only those logs have shown may be a thief's.
 	maps.DeleteFunc(s.Accounts, func(_ string, a *state.Account) bool { return len(a.Tracks) == 0 })
 	announce(s, notice, left)

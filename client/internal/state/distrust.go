@@ -83,6 +83,14 @@ func SeeCurrent(s *State, label []byte, digest kt.Hash, listed bool) {
 	}
 }
 
+// DoubtSound takes every sound value from the distrusted labels, as the device follows a notice. Each may have been revoked
+// since it was sound, and be what this recovery has brought back.
+func DoubtSound(s *State) {
+	for label := range s.Distrusted {
+		setDistrust(s, []byte(label), Distrust{})
+	}
+}
+
 // CheckID names the check of a flagged value that a lookup asks of the user. It changes with each recovery, which may have
 // lost the value that the user was checking.
 func CheckID(s *State, digest kt.Hash) kt.Hash {
