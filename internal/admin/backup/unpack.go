@@ -15,6 +15,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/store/dump"
 	"keyferry.example/keyferry/kt"
@@ -68,7 +69,9 @@ func (r *Reader) Unpack(ctx context.Context, dir string) error {
 		if err := os.MkdirAll(folder, 0o700); err != nil {
 			return err
 		}
-		err = errors.Join(err, r.unpackLog(ctx, l, l.bits.All(), host.Dir(folder)))
+		if err = errors.Join(err, r.unpackLog(ctx, l, l.bits.All(), host.Dir(folder))); !l.head.Final {
+			err = errors.Join(err, durable.Replace(host.Dir(folder), recovery.UnpackedMark, nil))
+		}
 	}
 	return r.explain(ctx, err)
 }

@@ -123,7 +123,8 @@ func (s *source) keepEnd(recorded chain.End) {
 // A backup is older than its log, so unless most witnesses can say that nothing followed, the operator must name its head.
 func (r *Recovery) checkLatest(ctx context.Context, s *source) error {
 	s.beyond = r.lookBeyond(ctx, s)
-	onlyBackups := !slices.ContainsFunc(s.survivors, func(v survivor) bool { return !v.backup })
+	// A copy that goes no further than a backup is no sign that the log stopped there.
+	endsAtBackup := slices.ContainsFunc(s.survivors, func(v survivor) bool { return v.backup && v.Head().Size() == s.survivors[0].Head().Size() })
 	if s.chosen || s.sealed() {
 		return nil
 	}
@@ -135,7 +136,7 @@ func (r *Recovery) checkLatest(ctx context.Context, s *source) error {
 	case s.beyond.updates:
 		return api.Errorf(api.Invalid, "the copies of log %q are whole only up to head %d, and a witness, a copy or this folder knows of a head that they lack (%d later heads are known). "+
 			giveUp, s.log.Name, s.end.Size, s.beyond.heads, "there", r.describe(s.end))
-	case onlyBackups && !most(states, r.isWarm):
+	case endsAtBackup && !most(states, r.isWarm):
 		return api.Errorf(api.Invalid, "the backup has log %q only up to head %d, and too few witnesses can say whether the log went on. "+
 			giveUp, s.log.Name, s.end.Size, "after that head", r.describe(s.end))
 	case !r.Unwitnessed && r.Stopped == nil && len(states) > 0 && lackingMajority(s.log, states) == nil && !most(states, r.remembers(s)):

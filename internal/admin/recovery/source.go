@@ -29,6 +29,9 @@ type Copy struct {
 	Erased map[kt.Hash]epoch.OpenedValue
 }
 
+// UnpackedMark names an empty file which says that a copy was unpacked from a backup, so that it counts as one.
+const UnpackedMark = "unpacked-1"
+
 // Head is the operator's choice of where a log ends. A field left at zero is taken from the copies.
 type Head struct {
 	Size kt.Size
@@ -153,7 +156,11 @@ func (s *source) open(h host.Host, c Copy, others ...Copy) error {
 	if s.log.Config().VerifyHead(v.Head().Signed()) != nil {
 		return errors.Join(fmt.Errorf("log %q did not sign its last head", s.log.Name), v.Close())
 	}
-	s.survivors = append(s.survivors, survivor{v, c.Name, c.Found, c.Backup, erasures.KeptIn(c.Disk), c.Damage, c.Erased})
+	names, err := c.Disk.List()
+	if err != nil {
+		return errors.Join(err, v.Close())
+	}
+	s.survivors = append(s.survivors, survivor{v, c.Name, c.Found, c.Backup || slices.Contains(names, UnpackedMark), erasures.KeptIn(c.Disk), c.Damage, c.Erased})
 	return nil
 }
 

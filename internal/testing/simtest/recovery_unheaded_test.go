@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/admin/recovery"
+	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
@@ -86,5 +87,28 @@ func TestAWitnessThatHasLostItsMemoryDoesNotShowThatNoHeadFollowed(t *testing.T)
 				r.recover(trusting(job, stale))
 			})
 		}
+	}
+}
+
+func TestACopyThatIsNoLaterThanABackupDoesNotShowThatNoHeadFollowed(t *testing.T) {
+	for _, given := range []string{"an earlier copy", "a copy of the same head", "the backup, unpacked"} {
+		t.Run(given, func(t *testing.T) {
+			r := startRescue(t, 1)
+			copied := r.backUp("old")
+			r.set("alice", "revoked")
+			backedUp := r.backUp("old")
+			r.set("alice", "her new key")
+			if r.stop("old"); given != "an earlier copy" {
+				copied = backedUp
+			}
+			copied.running = false
+			job := unnamed(r.job("new", copied, backedUp))
+			if given == "the backup, unpacked" {
+				job.Copies["old"] = job.Copies["old"][:1]
+				r.need(durable.Replace(job.Copies["old"][0].Disk, recovery.UnpackedMark, nil))
+			}
+			r.refuses(job, "too few witnesses can say whether the log went on")
+			r.recover(trusting(job, backedUp))
+		})
 	}
 }
