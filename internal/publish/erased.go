@@ -18,11 +18,12 @@ type Erasure uint8
 // The kinds of record. Each outranks those before it.
 const (
 	NeverErased        Erasure = iota
+	WrittenAndLost             // no erasure, but a recovery left the label out, and a phone may have written its last value
 	ErasedWithMarks            // by a release whose recoveries mark the copy of an erased label
 	ErasedWithoutMarks         // by release 0.6.1 or an earlier one
 )
 
-// findErased gives the reason Erased to each conflict in a log that an erasure may account for.
+// findErased gives the reason Erased to each conflict in a log that an erasure may account for, and Written to one over a lost write of a phone.
 func (p *Publisher) findErased(ctx context.Context, log *layout.Log, s logState, attempts []*attempt) {
 	doubtful := slices.DeleteFunc(slices.Clone(attempts), func(a *attempt) bool { return a.result.doubtedFrom() == NeverErased })
 	if len(doubtful) == 0 || log.Predecessor == "" || p.Erasures == nil {
@@ -40,6 +41,8 @@ func (p *Publisher) findErased(ctx context.Context, log *layout.Log, s logState,
 	for i, a := range doubtful {
 		if erasures[i] >= a.result.doubtedFrom() {
 			a.result.conflict(Erased, a.result.Replaces)
+		} else if erasures[i] == WrittenAndLost && a.result.Revision == nil {
+			a.result.conflict(Written, a.result.Replaces)
 		}
 	}
 }

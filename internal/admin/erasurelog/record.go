@@ -13,7 +13,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/recovery"
 )
 
-// erasureLogRecord is one element of the set that replicas and witnesses keep. It has an entry, a withdrawal, a vouch, or a basis with its suspects.
+// erasureLogRecord is one element of the set that replicas and witnesses keep. It has an entry, a withdrawal, a vouch, written labels, or a basis with its suspects.
 type erasureLogRecord struct {
 	Version int `json:"version"`
 	// Entry has some of an erasure's labels, and Part is the place of the first among them all.
@@ -28,6 +28,8 @@ type erasureLogRecord struct {
 	// Suspects has the IDs of the erasures that a recovery from a theft found only outside its folder.
 	// A thief can date a record as he likes, so every later recovery asks about these too.
 	Suspects []string `json:"suspects,omitempty"`
+	// Written has, under Key, the fingerprints of labels that a recovery left out although a phone may have written them. Release 0.7.0 passes over it.
+	Written [][]byte `json:"written,omitempty"`
 }
 
 // labelsPerRecord keeps a record to about 100 kB.

@@ -1,6 +1,7 @@
 package erasurelog
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"sync"
@@ -65,6 +66,8 @@ func (w *Watch) open() (*stream, error) {
 	s, err := w.log.newStream(func(record *erasureLogRecord) {
 		if record.Entry != nil {
 			w.add(record.Key, record.Entry)
+		} else if len(record.Written) > 0 {
+			w.name(record.Key, record.Written, publish.WrittenAndLost)
 		}
 	})
 	if err == nil {
@@ -82,8 +85,31 @@ func (w *Watch) add(key erasureLogKey, e *Entry) {
 	if e.Sizes == nil {
 		kind = publish.ErasedWithoutMarks
 	}
+	w.name(key, e.Fingerprints, kind)
+}
+
+func (w *Watch) name(key erasureLogKey, fingerprints [][]byte, kind publish.Erasure) {
 	w.keys[string(key)] = true
-	for _, fingerprint := range e.Fingerprints {
+	for _, fingerprint := range fingerprints {
 		w.named[shortOf(fingerprint)] = max(w.named[shortOf(fingerprint)], kind)
 	}
+}
+
+// NoteWritten implements recovery.ErasureLog. The filled log has no version of such a label to mark, so a Watch tells publishers.
+func (t *Log) NoteWritten(labels [][]byte) error {
+	key, err := t.folder.erasureLogKey()
+	if err != nil {
+		return err
+	}
+	fingerprints := make([][]byte, len(labels))
+	for i, label := range labels {
+		fingerprints[i] = key.fingerprint(label)
+	}
+	slices.SortFunc(fingerprints, bytes.Compare) // so that a repeat makes the same records
+	for some := range slices.Chunk(slices.CompactFunc(fingerprints, bytes.Equal), labelsPerRecord) {
+		if err := t.note(erasureLogRecord{Key: key, Written: some}); err != nil {
+			return err
+		}
+	}
+	return nil
 }

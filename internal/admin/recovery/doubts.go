@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -30,14 +31,21 @@ func (r replacements) add(label string, byPhone bool) { r[label] = r[label] || b
 // findSuperseded leaves out a log whose key was stolen, since the thief can have written anything after its end.
 func (r *Recovery) findSuperseded(ctx context.Context, p *plan) error {
 	var arrivals []arrival // in the sources so far
+	var known []uint64
 	for i, s := range p.sources {
 		if s.stolen = r.Stolen || p.past.saysStolen(s.end.Log); s.stolen {
 			continue
 		}
 		s.superseded = replacements{}
 		err := s.compareArrivals(arrivals)
+		if err == nil && known == nil && slices.ContainsFunc(s.survivors, func(v survivor) bool { return s.shared(v) < v.Head().Size() }) {
+			known, err = fingerprintsIn(p.sources)
+		}
 		if err == nil {
 			err = r.scanBeyond(ctx, s, everyCopy, func(label []byte, version kt.Version, value []byte, byPhone bool) {
+				if _, copied := slices.BinarySearch(known, fingerprint(label)); byPhone && !copied {
+					p.written = append(p.written, bytes.Clone(label))
+				}
 				if version > 0 || s.log.Predecessor == "" {
 					s.superseded.add(string(label), byPhone)
 				} else if value != nil && i+1 < len(p.sources) {
@@ -170,7 +178,7 @@ func (r *Recovery) listDoubts(ctx context.Context, plan *plan, p *progress) erro
 	if err != nil {
 		return err
 	}
-	return r.recordDoubts(ctx, commitments, p)
+	return cmp.Or(r.ErasureLog.NoteWritten(plan.written), r.recordDoubts(ctx, commitments, p))
 }
 
 // markAll is putAll for the intents that release 0.6.0 cannot read.

@@ -55,6 +55,8 @@ type ErasureLog interface {
 	ReadBases(context.Context) ([]Basis, error)
 	// Note records what a fill goes by, and gives every running replica and witness all that was gathered.
 	Note(context.Context, Basis) error
+	// NoteWritten records labels that a fill leaves out although a phone may have written them. The next Note hands that on.
+	NoteWritten(labels [][]byte) error
 	// Bases returns all that has been noted.
 	Bases() []Basis
 	// Vouches returns the cold starts that rested on an operator's word.

@@ -23,6 +23,7 @@ type plan struct {
 	notice    *chain.Notice
 	erasures  []protocol.Item // the records of sealed logs' erasures that the erasure log calls for
 	unasked   []string        // the IDs of failed erasures that alone call for one of those
+	written   [][]byte        // labels that began after the ends, and whose lost values a phone may have written
 	heads     []byte          // the target's record of the ends, unless it has none to take
 	repeated  bool            // an earlier run has written to the target
 	filling   *chain.Notice   // the ends that such a run recorded, if the target was asked

@@ -81,19 +81,27 @@ func (r *Recovery) findChanged(ctx context.Context, s *source, p *progress) (lab
 // findSignUps returns the target's labels that none of some sources had as of its end. No copy need show them, so it asks the target.
 // The fingerprints are keyed anew in each process, so a thief cannot choose a label that passes for another.
 func (r *Recovery) findSignUps(ctx context.Context, sources []*source, size kt.Size) (labels [][]byte, err error) {
-	var known []uint64
-	for _, s := range sources {
-		if err := s.eachUser(func(_ survivor, label []byte, _ *store.Record) { known = append(known, fingerprint(label)) }); err != nil {
-			return nil, err
-		}
+	known, err := fingerprintsIn(sources)
+	if err != nil {
+		return nil, err
 	}
-	slices.Sort(known)
 	err = r.listTarget(ctx, protocol.ListLabels, size, func(label []byte) {
 		if _, found := slices.BinarySearch(known, fingerprint(label)); !found {
 			labels = append(labels, bytes.Clone(label))
 		}
 	})
 	return labels, err
+}
+
+// fingerprintsIn returns those of the users' labels that some sources have as of their ends, in order.
+func fingerprintsIn(sources []*source) (known []uint64, _ error) {
+	for _, s := range sources {
+		if err := s.eachUser(func(_ survivor, label []byte, _ *store.Record) { known = append(known, fingerprint(label)) }); err != nil {
+			return nil, err
+		}
+	}
+	slices.Sort(known)
+	return known, nil
 }
 
 // listing is a call that lists some of a log's labels.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/operator"
+	"keyferry.example/keyferry/internal/publish"
 	"keyferry.example/keyferry/internal/sim"
 )
 
@@ -157,6 +158,28 @@ func TestARowIsInConflictWithAPhonesWriteThatARecoveryTookBack(t *testing.T) {
 			r.recover(trusting(trusting(r.job(r.addLog(), lastOfOld, r.kill("new")), inOld), inNew))
 			r.expectFlagged("alice", true)
 			r.expectRows("alice revoked 1 = conflict written third:0", "bob B 2 = conflict recovered third:0")
+		})
+	}
+}
+
+// The accounts began after the chosen head, so the new log has no version that could bear a mark.
+func TestARowIsInConflictWithAPhonesWriteToALabelThatARecoveryLeftOut(t *testing.T) {
+	for _, moved := range []bool{false, true} {
+		t.Run(fmt.Sprint("moved=", moved), func(t *testing.T) {
+			r := startRescue(t, 1)
+			inOld, inNew := r.backUp("old"), r.backUp("new")
+			r.expectRows("alice revoked 1 = saved old:0", "bob A 1 = saved old:0")
+			r.set("alice", "her phone's")
+			lastOfOld := r.backUp("old")
+			if moved {
+				r.moveAll("old")
+				lastOfOld = inOld
+			}
+			r.stop("old")
+			r.recover(trusting(trusting(r.job(r.addLog(), lastOfOld, r.kill("new")), inOld), inNew))
+			p := r.watchingPublisher()
+			r.expectConflict(p, "alice", publish.Written)
+			r.expectConflict(p, "bob", publish.Recovered)
 		})
 	}
 }
