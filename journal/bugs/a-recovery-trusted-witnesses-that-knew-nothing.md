@@ -17,3 +17,7 @@ could have added a key. The choice stays with the operator.
 Two older tests had relied on the silent choice, and now take the offered head or check the offer.
 
 **Cost.** One more `--head` after such a disaster, and after a recovery from a backup whose witnesses have all restarted. If the operator gives the epoch up, the values that it replaced are not flagged.
+
+**What the first fix missed.** The tester of the fix, a model, gave a stale copy beside the backup, and the question went away, since it was asked only if every copy was a backup. An unpacked backup passed for a
+replica's copy too. The command now asks unless some copy goes further than the backup, and `backup unpack` marks what it writes. `TestACopyThatIsNoLaterThanABackupDoesNotShowThatNoHeadFollowed` failed without
+either part. A replica's stale copy alone, with `--without-witnesses`, is still taken as the end, and so is a backup that 0.7.0 unpacked. Nothing shows that those are stale.

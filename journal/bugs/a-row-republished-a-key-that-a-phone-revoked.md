@@ -12,3 +12,7 @@ revoked key as a new version, and ended the flag.
 **Test.** `TestARowIsInConflictWithAPhonesWriteThatARecoveryTookBack`, with no move, and with the phone's write before and after one. It failed without the fix.
 
 **Cost and limits.** Such accounts wait for the operator. The target's replicas make the mark, so they must run this release. A revocation that no copy shows, or that follows a stolen log's trusted head, is still unknown.
+
+**What the first fix missed.** The tester of the fix, a model, used an account that began after the chosen head. It has no copy to mark, so its conflict stayed `recovered`. The recovery now notes the fingerprints of such
+labels in the record of erasures, which publishers read and which outlasts moves and recoveries. We rejected a mark of erasure, which would tell phones something false, and a list in the new log, which every move would
+have to carry. It costs one more scan of the sources if a copy goes beyond the end. `TestARowIsInConflictWithAPhonesWriteToALabelThatARecoveryLeftOut` failed without it.
