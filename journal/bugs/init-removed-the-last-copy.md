@@ -20,3 +20,14 @@ with this rule no such revision can be written while the servers are stopped, an
 The three outside scripts and their controls pass.
 
 **Cost.** A replica cannot be removed while the log is down, or once the voucher of a log that never started has expired. Its nodes must be started first.
+
+## Two more ways, found by the tester of this fix
+
+The tester is a model that did not write the rule.
+
+**A demotion.** A stale follower was given a vote, the only whole cell was made a follower, and then removed. Each step passed, since the stale cell was by then most of the voters, and so vouched for its own end.
+A voter that becomes a follower now counts as removed, and the voters that stay must show the end. A replica counts towards most voters only once it has earned its vote, which closes the same way round by two promotions.
+`TestFollowersThatAreGivenVotesDoNotSayWhereTheLogEnds` has both.
+
+**Lookup cells.** One revision could replace every replica of them, and phones were then sent only to machines with no data. `init` refuses that while any of the old ones runs.
+We did not ask for a holder of each partition, as for lookup servers, since that would forbid shrinking a log's only lookup cell, which serves through the change. The test is `TestNoRevisionLeavesPhonesOnlyNewLookupCells`.

@@ -29,12 +29,27 @@ func (r removal) stays(n *layout.Node) bool {
 }
 
 func (r removal) takesReplicas() bool {
-	return slices.ContainsFunc(r.before.Replicas(), func(n *layout.Node) bool { return !r.stays(n) })
+	return r.demotes() || slices.ContainsFunc(r.before.Replicas(), func(n *layout.Node) bool { return !r.stays(n) })
+}
+
+func (r removal) votesAfter(n *layout.Node) bool {
+	cell := r.after.CellOf(n.Name)
+	return cell != nil && cell.Upstream == ""
+}
+
+// demotes reports whether a voter becomes a follower. That counts as its removal, since the voters later say where the log ends.
+func (r removal) demotes() bool {
+	return slices.ContainsFunc(layout.ReplicasOf(r.before.VotingCells()), func(n *layout.Node) bool { return r.stays(n) && !r.votesAfter(n) })
 }
 
 // lastHolders returns the lookup servers that leave together with every other holder of some partition. That partition's lookups
 // would fall on the voters until new holders had copied it. A log may still give up all its lookup servers, or exchange its own for shared ones.
+// The replicas of lookup cells count too, if phones would be sent only to new ones.
 func (r removal) lastHolders() (leaving [][]*layout.Node) {
+	if tier := r.before.ReadTier(); len(r.after.Lookups) == 0 && len(r.after.LookupCells()) > 0 && len(tier) > 0 &&
+		!slices.ContainsFunc(layout.ReplicasOf(r.after.LookupCells()), func(n *layout.Node) bool { return r.before.CellOf(n.Name) != nil }) {
+		return [][]*layout.Node{tier}
+	}
 	own := slices.DeleteFunc(slices.Clone(r.before.Lookups), func(n *layout.Node) bool { return n.Server != "" })
 	shares := slices.ContainsFunc(r.after.Lookups, func(n *layout.Node) bool { return n.Server != "" })
 	if len(r.before.Lookups) == 0 || len(r.after.Lookups) == 0 || shares && len(own) > 0 && !slices.ContainsFunc(own, r.stays) {
@@ -67,14 +82,15 @@ func (r removal) judge(shown showing) error {
 	}
 	for _, holders := range lastHolders {
 		if slices.ContainsFunc(holders, shown.serves) {
-			return fmt.Errorf("this removes %s, the only lookup servers that hold some accounts of log %q: "+
-				"remove one at a time, and wait each time until status shows none resharding", strings.Join(layout.Names(holders), " and "), r.after.Name)
+			return fmt.Errorf("this removes %s, the only lookup servers or cells that hold some accounts of log %q: "+
+				"add the new ones first, remove one at a time, and wait each time until status shows none resharding", strings.Join(layout.Names(holders), " and "), r.after.Name)
 		}
 	}
+	demotes := r.demotes()
 	for p := range r.before.PartitionBits.All().End {
 		var keepers []*layout.Node
 		for _, cell := range r.before.Cells {
-			if n := cell.Holder(p); r.stays(n) {
+			if n := cell.Holder(p); r.stays(n) && (!demotes || r.votesAfter(n)) {
 				keepers = append(keepers, n)
 			}
 		}
@@ -83,7 +99,7 @@ func (r removal) judge(shown showing) error {
 				"first add a cell with an upstream, and let it catch up; if a machine is gone, start its node on another", r.after.Name)
 		}
 		if !slices.ContainsFunc(keepers, func(n *layout.Node) bool { return shown.has(n, p) }) {
-			return api.Errorf(api.Unavailable, "this removes replicas or lookup servers of log %q, and no replica that stays has shown that it has all of partition %d, so nothing was changed: "+
+			return api.Errorf(api.Unavailable, "this removes replicas, votes or lookup servers of log %q, and no replica that stays has shown that it has all of partition %d, so nothing was changed: "+
 				"start the log's nodes, and wait until status shows %s ready; if a machine is gone, start its node on another", r.after.Name, p, some(layout.Names(keepers)))
 		}
 	}
@@ -128,9 +144,10 @@ func (r removal) ask(ctx context.Context, o operator.Operator, unvouched bool) e
 
 // endOf returns a size that no signed head of a log exceeds, going by its replicas alone, or zero if too few answer to tell.
 // Most voting cells held each epoch before its head was signed, so any most of them include one that has the last.
+// A follower that has only been listed as a voter may lack it, so a replica counts once it has earned its vote.
 func endOf(log *layout.Log, survey operator.Survey) kt.Size {
 	sealed := slices.ContainsFunc(log.Replicas(), func(n *layout.Node) bool { return survey[n.Name].State != nil && survey[n.Name].State.Sealed })
-	loaded := func(replica string) bool { return hasLoaded(survey[replica]) }
+	loaded := func(replica string) bool { return hasLoaded(survey[replica]) && survey[replica].State.Voting }
 	if voters := log.VotingCells(); !sealed && 2*operator.Fewest(log, voters, loaded) <= len(voters) {
 		return 0
 	}

@@ -111,3 +111,34 @@ func TestARetiredLogGoesTogetherWithItsDeadSuccessor(t *testing.T) {
 	_, err = deploy.DryRun(r.Dir, spec, deploy.Options{AskLogs: true})
 	r.must(err)
 }
+
+func TestNoRevisionLeavesPhonesOnlyNewLookupCells(t *testing.T) {
+	r := up(t, local.Shape{Cells: 1, Lookups: 2, LookupCells: 2})
+	renamed := func(cells int) func(*deploy.Spec) {
+		return func(s *deploy.Spec) {
+			for _, cell := range s.Logs[0].Cells[1:][:cells] {
+				for _, n := range cell.Replicas {
+					n.Name = "other-" + n.Name
+				}
+			}
+		}
+	}
+	r.initRefuses("the only lookup servers or cells", renamed(2))
+	r.must(r.dryInit(renamed(1)))
+}
+
+// The followers run on while the log stops, so they cannot tell how far its only voter came.
+func TestFollowersThatAreGivenVotesDoNotSayWhereTheLogEnds(t *testing.T) {
+	r := up(t, local.Shape{Cells: 1, Followers: 2})
+	r.must(r.Stop(t.Context(), "old-seq-1", "old-a-1"))
+	for i, follower := range []string{"old-b-1", "old-c-1"} {
+		r.must(r.Change(func(s *deploy.Spec) { s.Logs[0].Cells[1+i].Upstream = "" }))
+		must(r.Reload())
+		r.eventually("it is listed as a voter", func() bool { u, err := r.vitals(follower); return err == nil && u.Revision == r.Revision() })
+		r.initRefuses(unshown, func(s *deploy.Spec) {
+			s.Logs[0].Cells[0].Upstream = "b"
+			s.Logs[0].Cells[2].Upstream = strings.Repeat("b", 1-i)
+		})
+	}
+	r.initRefuses(unshown, withoutFirstCell)
+}
