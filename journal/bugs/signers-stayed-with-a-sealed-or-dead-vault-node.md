@@ -11,3 +11,6 @@ Found by two testers, both models, as signers/01 and public/05.
 **Test.** `TestASignerLeavesAServerThatRefuses` and `TestASignerDialsAsTheNodesDo`, which both fail without the fix. The second shows only which dialler is used; that package's own tests cover dead addresses. Both cases and their controls pass, against the stand-in and not a real Vault: the log signed again after 2 s and 12 s.
 
 **Cost.** A handshake for each refused call, of which a sequencer makes at most four a second.
+
+**What the first fix missed.** Its tester, a model, sealed the node at the name's first address. That node still takes connections, so each new one went back to it. Every failed call now makes the next connection begin at the next address.
+`TestASignerLeavesASealedFirstAddress` fails without that.

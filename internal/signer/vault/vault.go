@@ -18,6 +18,7 @@ import (
 	"net/url"
 	"os"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"keyferry.example/keyferry/internal/signer"
@@ -39,6 +40,8 @@ type Transit struct {
 	options Options
 	base    *url.URL
 	http    http.Client
+	// failures counts the calls that failed. Each makes the next connection begin at another of the name's addresses.
+	failures atomic.Uint32
 }
 
 const (
@@ -64,11 +67,16 @@ func New(o Options) (*Transit, error) {
 			return nil, fmt.Errorf("%s holds no certificate in PEM", o.CAFile)
 		}
 	}
-	return &Transit{o, address.JoinPath("v1", o.Mount), http.Client{
+	t := &Transit{options: o, base: address.JoinPath("v1", o.Mount)}
+	connect := func(ctx context.Context, network, address string) (net.Conn, error) {
+		return dial.Past(ctx, t.failures.Load(), network, address)
+	}
+	t.http = http.Client{
 		// With HTTP/1.1, a call that is given up takes its connection with it, so the next does not share a dead one.
-		Transport:     &http.Transport{DialContext: dial.Context, TLSClientConfig: config, TLSHandshakeTimeout: handshakeLimit, IdleConnTimeout: time.Minute},
+		Transport:     &http.Transport{DialContext: connect, TLSClientConfig: config, TLSHandshakeTimeout: handshakeLimit, IdleConnTimeout: time.Minute},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }, // the token goes only to the address
-	}}, nil
+	}
+	return t, nil
 }
 
 type fields map[string]any
@@ -139,6 +147,7 @@ func (t *Transit) call(ctx context.Context, method, path string, q fields, data 
 	}
 	response, err := t.http.Do(request)
 	if err != nil {
+		t.moveOn()
 		return fmt.Errorf("vault: %w", err)
 	}
 	defer response.Body.Close()
@@ -151,14 +160,19 @@ func (t *Transit) call(ctx context.Context, method, path string, q fields, data 
 		err = json.Unmarshal(body, &answer)
 	}
 	if response.StatusCode/100 != 2 {
-		// A server that is sealed or on standby closes nothing, and only a new connection can reach the one that took over.
-		t.http.CloseIdleConnections()
+		t.moveOn()
 		return fmt.Errorf("vault: %s gave %s: %.300s", path, response.Status, strings.Join(strings.Fields(strings.Join(answer.Errors, "; ")), " "))
 	}
 	if err != nil && data != nil {
 		return fmt.Errorf("vault: the answer to %s: %w", path, err)
 	}
 	return nil
+}
+
+// moveOn leaves a server that has failed a call. One that is sealed, hung or on standby closes nothing, and still takes connections.
+func (t *Transit) moveOn() {
+	t.failures.Add(1)
+	t.http.CloseIdleConnections()
 }
 
 func (t *Transit) newRequest(ctx context.Context, method, path string, q fields) (*http.Request, error) {

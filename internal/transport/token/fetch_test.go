@@ -18,7 +18,7 @@ func TestKeysAreFetchedWhileTheNameServerIsDown(t *testing.T) {
 	if must(http.ProxyFromEnvironment(httptest.NewRequest(http.MethodGet, url, nil))) != nil {
 		t.Skip("a proxy would resolve the name")
 	}
-	down := nameless.ResolveToLoopback(t)
+	down := nameless.ResolveToLoopback(t, 1)
 	for _, isDown := range []bool{false, true} {
 		down.Store(isDown)
 		if _, err := fetch(t.Context(), url, roots); err != nil {

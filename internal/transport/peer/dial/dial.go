@@ -10,6 +10,7 @@ import (
 	"errors"
 	"net"
 	"net/url"
+	"slices"
 	"sync"
 	"time"
 )
@@ -44,6 +45,11 @@ func Context(ctx context.Context, network, address string) (net.Conn, error) {
 	return system.dial(ctx, network, address)
 }
 
+// Past is Context, but tries the host's addresses from a later one on. A caller whose server connects and then fails it raises skipped.
+func Past(ctx context.Context, skipped uint32, network, address string) (net.Conn, error) {
+	return system.dialPast(ctx, skipped, network, address)
+}
+
 // prepareLimit lets a resolver go past two silent name servers.
 const prepareLimit = 12 * time.Second
 
@@ -60,6 +66,10 @@ func Prepare(ctx context.Context, addresses ...string) {
 }
 
 func (d *dialer) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	return d.dialPast(ctx, 0, network, address)
+}
+
+func (d *dialer) dialPast(ctx context.Context, skipped uint32, network, address string) (net.Conn, error) {
 	host, port, err := net.SplitHostPort(address)
 	if err != nil || host == "" || net.ParseIP(host) != nil {
 		return d.connect(ctx, network, address)
@@ -68,7 +78,8 @@ func (d *dialer) dial(ctx context.Context, network, address string) (net.Conn, e
 	if err != nil {
 		return nil, &net.OpError{Op: "dial", Net: network, Err: err}
 	}
-	return d.race(ctx, network, addresses, port)
+	first := skipped % uint32(max(len(addresses), 1))
+	return d.race(ctx, network, slices.Concat(addresses[first:], addresses[:first]), port)
 }
 
 // resolve looks a host up afresh. The lookup outlives its caller, and while it is slow or fails, callers get the
