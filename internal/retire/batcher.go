@@ -84,7 +84,8 @@ func (r *Registrar) level(b *batcher, h *history, e *entry) error {
 	}
 	first := b.marks == nil
 	b.last, b.marks = nil, r.logs.seriesAfterSeal("statements-1", h.log, []byte(e.Cohort.Name))
-	if h.receipt != nil && e.open.finished() {
+	if first && h.receipt != nil && e.open.finished() { // in a later era, the receipt may have been drafted from this disk alone
+		b.era = era
 		return nil
 	}
 	if next := r.env.Layout().Successor(h.log.Name); first && b.journal.damagedAt >= 0 && next != nil && len(next.Cells) > 0 { // where the series starts

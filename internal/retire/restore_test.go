@@ -205,10 +205,35 @@ func TestLogsRetireOldestFirst(t *testing.T) {
 
 // recoverWithoutRecords fills the third log from a backup that the second made just after the first's seal. The second then leaves the cluster file.
 func (c *cluster) recoverWithoutRecords() {
+	c.fillWithoutRecords()
+	c.world.Layout.Log("new").Cells = nil
+}
+
+func (c *cluster) fillWithoutRecords() {
 	old, recovered := c.logs["old"], c.logs["third"]
 	put(recovered, protocol.RecordItem(chain.TopicFinal, old.Config.Hash(), chain.EncodeFinal(old.Head())))
-	put(recovered, protocol.RecordItem(chain.TopicRecovery, recovered.Config.Hash(), []byte("a notice")))
+	ends := []chain.End{{Log: old.Config.Hash(), Size: old.Head().Size, Root: old.Head().Root}, {Log: c.logs["new"].Config.Hash()}}
+	notice, err := (&chain.Notice{Number: 1, Ends: ends, Successor: chain.Successor{Configuration: recovered.Config.Encode()}}).Encode()
+	c.must(err)
+	put(recovered, protocol.RecordItem(chain.TopicRecovery, recovered.Config.Hash(), notice))
+}
+
+func TestAReceiptBeforeTheDeadLogLeavesKeepsNoStatementOutOfTheLogs(t *testing.T) {
+	c := newCluster(t, 5, "old", "new", "third")
+	c.must(c.enrol("phones", 3))
+	c.seal("old")
+	c.must(c.closeAll("phones", 3))
+	c.fillWithoutRecords()
+	c.must(c.Freeze(c.ctx, "old"))
+	_, err := c.Record(c.ctx, "old", t.TempDir())
+	c.must(err)
 	c.world.Layout.Log("new").Cells = nil
+	c.progress("phones")
+	c.restore(nil)
+	roll, err := protocol.Cohorts.Call(c.ctx, c.Net, "registrar", new(c.logs["old"].Config.Hash()), time.Minute)
+	if c.must(err); roll.Cohorts[0].Closed != 3 {
+		t.Errorf("the logs have %d of the 3 statements", roll.Cohorts[0].Closed)
+	}
 }
 
 func TestARunningRegistrarWritesBackWhatARecoveryLost(t *testing.T) {

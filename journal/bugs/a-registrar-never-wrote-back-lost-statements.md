@@ -11,3 +11,6 @@ Found by a tester of 0.7.0, a model, as fringe/02.
 **Test.** `TestARunningRegistrarWritesBackWhatARecoveryLost`, which found 1 of 4 statements without the fix. The outside script and its control pass.
 
 **Cost.** When a log leaves, the registrar reads the statements of unfinished cohorts again, as at a start, and phones' statements wait for that.
+
+**Another way.** The tester of this fix, a model, recorded the receipt before the dead log left the cluster file. The registrar then passed over the finished cohort, so its statements stayed on one disk.
+It now does that only as it starts. `TestAReceiptBeforeTheDeadLogLeavesKeepsNoStatementOutOfTheLogs` fails without that. A registrar that is down while the dead log leaves still passes over such a cohort.
