@@ -12,3 +12,5 @@ We did not let the copy lapse there: the runbook may still have the operator sta
 **Test.** The script `retired_and_stopped`. Both cases, which fail on 0.7.0, pass with their controls.
 
 **Cost.** None.
+
+**What the fix broke.** Its tester, a model, found that `backup check` then failed a sound backup, if the kept copy was from before the seal. The rehearsal named that copy's head as the log's end. It now names none for a log whose archive the backup has. The same script covers that.

@@ -117,7 +117,7 @@ func TestARecoveryMatchesItsCopiesToTheHeadItself(t *testing.T) {
 	r.must(err)
 	defer throwaway.Discard()
 	copies := map[string][]recovery.Copy{"old": {{Name: "the forgery", Disk: f.folder()}}}
-	job, err := f.reader.planRecovery(throwaway.Folder, r.cluster.Folder, copies)
+	job, err := f.reader.planRecovery(r.Context(), throwaway.Folder, r.cluster.Folder, copies)
 	f.must(err)
 	if _, err := recoverInto(t.Context(), throwaway.Folder, job); err == nil || !strings.Contains(err.Error(), "has been altered") {
 		t.Errorf("the recovery gave %v", err)

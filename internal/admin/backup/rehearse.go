@@ -83,7 +83,7 @@ func (r *Reader) Rehearse(ctx context.Context, live *deploy.Folder) (_ *Rehearsa
 		return nil, fmt.Errorf("starting a throwaway log: %w", err)
 	}
 	defer func() { err = errors.Join(err, cluster.Discard()) }()
-	job, err := r.planRecovery(cluster.Folder, live, copies)
+	job, err := r.planRecovery(ctx, cluster.Folder, live, copies)
 	if err != nil {
 		return nil, err
 	}
@@ -105,27 +105,31 @@ func addedSince(cluster *layout.Cluster, copies map[string][]recovery.Copy) (nam
 }
 
 // openHeads returns the backup's head of each log that has cells, unless it reaches the end that a notice gives the log.
-// An operator names those to overrule a cancelled fill, or to go back to before that end.
-func (r *Reader) openHeads(cluster *layout.Cluster, told []chain.End) map[string]recovery.Head {
+// An operator names those to overrule a cancelled fill, or to go back to before that end. A log whose copy is from before
+// its retirement ends where its archive says.
+func (r *Reader) openHeads(ctx context.Context, cluster *layout.Cluster, told []chain.End) map[string]recovery.Head {
 	heads := map[string]recovery.Head{}
 	for _, log := range cluster.Logs {
 		l := r.manifest.log(log)
 		reached := func(end chain.End) bool { return end.Log == log.ID() && end.Size <= l.head.Size() }
-		if l != nil && len(log.Cells) > 0 && !slices.ContainsFunc(told, reached) {
+		if l == nil || len(log.Cells) == 0 || slices.ContainsFunc(told, reached) {
+			continue
+		}
+		if _, unretired := archive.Open(ctx, r.manifest.archive(r.place), log.Config()); unretired != nil || l.head.Final {
 			heads[log.Name] = recovery.Head{Size: l.head.Size(), Root: l.head.Root}
 		}
 	}
 	return heads
 }
 
-func (r *Reader) planRecovery(throwaway, live *deploy.Folder, copies map[string][]recovery.Copy) (*recovery.Recovery, error) {
+func (r *Reader) planRecovery(ctx context.Context, throwaway, live *deploy.Folder, copies map[string][]recovery.Copy) (*recovery.Recovery, error) {
 	shipped, err := deploy.ReadRecovery(live.Dir)
 	if err != nil {
 		return nil, err
 	}
 	logs, op := throwaway.Layout().Logs, operator.Operator{Host: host.OS{}, Net: throwaway.Net(), Layout: throwaway.Layout}
 	return &recovery.Recovery{
-		Operator: op, Target: logs[len(logs)-1], Copies: copies, Heads: r.openHeads(live.Layout(), shipped.Ends()), Shipped: shipped.Notice, Earlier: shipped.Earlier,
+		Operator: op, Target: logs[len(logs)-1], Copies: copies, Heads: r.openHeads(ctx, live.Layout(), shipped.Ends()), Shipped: shipped.Notice, Earlier: shipped.Earlier,
 		Lost: addedSince(live.Layout(), copies), Unwitnessed: true, ErasureLog: throwaway.ErasureLogOf(live, op), Erasures: []string{recovery.AllErasures}, KeepUntraced: true,
 		// The key only names a sealed log's erasures for its replicas, and the rehearsal has none. So it needs no secrets/.
 		Placement: func(string) (epoch.PlacementKey, error) { return deploy.LogKeys{}.PlacementKey(), nil },
