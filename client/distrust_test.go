@@ -137,6 +137,17 @@ func TestNoValueStaysSoundThroughASecondRecovery(t *testing.T) {
 	})
 }
 
+func TestAnOwnersCheckOutlastsItsFirstReadingOfTheCopy(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone(withRecoveryKey)
+		p.recoverTo(loseARevocation(p))
+		p.d.set("alice", "a repair")
+		check(t, p.Acknowledge(ctx, p.refusedLookup("a repair")))
+		p.heed()
+		p.trustedLookup("a repair")
+	})
+}
+
 func TestAnOwnerIsGivenTheFlagUntilItChoosesAValue(t *testing.T) {
 	for name, choose := range map[string]func(*phone, client.Answer){
 		"it saves one": func(p *phone, base client.Answer) { check(p.t, second(p.Replace(ctx, base, []byte("a repair")))) },

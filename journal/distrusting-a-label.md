@@ -36,6 +36,13 @@ Only the chosen one was built.
 | Tell a checked answer by `Reverted`, as before | `Own`'s answer has that too. `Outcome` already passes through all the wrappers, so it names the check. |
 | Distrust a label on a contact that has only met the directory's list | It would undo the promise that the owner's next save ends that flag, and a contact that looks a moment later sees no flag anyway. |
 
+## What the search ran
+
+The search for dishonest logs now requires the flag after the report too, and has a proxy, a balancer and a full disk. It catches each of the nine bugs that
+were planted for these fixes within 100 seeds. Seeds 0 to 11,999 passed before the testers' last finds were fixed, and so did the dishonest half of
+200,000,000 to 200,005,999. We stopped that run to free the machine. Seeds 210,000,000 to 210,001,499 passed before the very last fix, which only adds a checked
+value to a mark. That is far short of the 100,000 that we wanted.
+
 ## The price
 
 A device cannot tell a repair from an edit. So an owner's devices that saw the loss each save once, and the messenger drops the

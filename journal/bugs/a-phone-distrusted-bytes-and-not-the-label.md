@@ -21,7 +21,7 @@ acknowledged. They now require the flag, and then end it by a check or a save: `
 `TestAnOwnerIsWarnedOfAnEditOfARevivedKey`, `TestARepeatDoesNotCallARevivedKeySaved` and
 `TestARevivedKeyIsWithheldUntilItIsReplacedOrChecked`.
 
-**Two faults in the first fix,** found by a tester, a model.
+**Three faults in the first fix,** found by a tester, a model.
 
 - The examples stopped reading their old notes too. For a flagged value other than the copy, such a note was all that 0.7.0 had kept, so the
   upgraded messenger showed a revoked key. They now honour a note until the value is checked or replaced. `TestMessengerAfterMishaps` covers the messenger,
@@ -29,5 +29,7 @@ acknowledged. They now require the flag, and then end it by a check or a save: `
 - A repair that was expected before the report's acknowledgement got a caveat of its own, and so was no longer sound. `Expect` now tells the mark, as
   `Replace` does, unless the label is both uncompared and unwarned: the value could then be the revived one.
   `TestARepairThatIsExpectedBeforeTheReportIsAcknowledgedHasNoFlag` failed before.
+- An owner that checked a repair before its first `Monitor` distrusted the label again on reading the copy. The mark now trusts a checked value.
+  `TestAnOwnersCheckOutlastsItsFirstReadingOfTheCopy` failed before.
 
 **Cost.** Each contact that saw a loss must check that label once, even after an honest repair.

@@ -13,4 +13,5 @@ all, if the reset came during the request to the publisher. It now gets no error
 
 **Tests.** "a reset that is still open when the relay meets a conflict is published", and "a refusal of the keys that a reset has replaced leaves no error".
 
-**Cost.** Three more statements for each conflict.
+**Cost.** Three more statements for each conflict. PostgreSQL also lets a role lock a row only if it may update some column, as a tester, a model,
+found with a role that could only read `accounts`. The README and the changelog give the grant.

@@ -100,6 +100,9 @@ func CheckID(s *State, digest kt.Hash) kt.Hash {
 // Check ends a label's distrust, if id is the [CheckID] of a value's digest.
 func Check(s *State, label []byte, digest, id kt.Hash) {
 	if id == CheckID(s, digest) {
+		if s.Recovery.Marks[string(label)].Uncompared() { // an owner that has yet to read the copy will distrust the label again
+			trustChosen(s, label, digest)
+		}
 		endDistrust(s, label)
 	}
 }
