@@ -28,3 +28,13 @@ The four cases and their controls pass, unchanged.
 Our first version of the stray attempts let no holder save before an erasure had completed, and so missed the clock.
 
 **The roll.** Against real replicas of 0.7.0, a first erasure completed, a stalled one exited with 3 and kept the next holder's key, and 0.7.0 read the new records.
+
+## The first fix was partial
+
+A tester, a model, broke it in three ways on real processes. Each test failed before its fix.
+
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| A value moved while an erasure ran, which then failed in the new log. Once the old log was gone or silent, a recovery kept it unasked and `--sparing-later` spared it. Part of that was new in our fix. | We took a log that had taken the erasure to have handed nothing on. | The log that has the copy must have taken it too. | `TestACopyThatWasMadeWhileAnErasureFailedIsNotTakenForALaterValue` |
+| After a recovery that lacked the attempt, a fast clock still let a repeat destroy a later key. | That path compared the attempt's clock with the recovery's. | It goes by the attempt's heads in the abandoned logs and in the filled one. | `TestAFastClockGivesUpNoCopyOfALaterValue` |
+| With a slow clock and a move, a recovery asked nothing. | Only an undated value in the label's last log was asked about. | So is a copy's undated original. | `TestASlowClockAndAMoveHideNoErasureFromARecovery` |

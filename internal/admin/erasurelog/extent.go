@@ -222,11 +222,14 @@ func (x *Index) Incomplete(label []byte) (ids []string) {
 	return ids
 }
 
-// FailedBefore implements recovery.ErasureLog.
+// FailedBefore implements recovery.ErasureLog. A log that took the erasure may have handed a value on while the command ran,
+// so the next log must have taken it too.
 func (x *Index) FailedBefore(id, log string) bool {
-	e := x.byID[id]
-	return !e.Complete && slices.ContainsFunc(x.logs[:max(slices.Index(x.logs, log), 0)], func(earlier string) bool {
-		_, listed := e.startIn(earlier)
-		return (listed || len(e.Logs)+len(e.Sizes) == 0) && !e.takenBy(earlier, 0)
-	})
+	e, earlier := x.byID[id], x.logs[:max(slices.Index(x.logs, log), 0)]
+	isListed := func(log string) bool {
+		_, listed := e.startIn(log)
+		return listed || len(e.Logs)+len(e.Sizes) == 0
+	}
+	failedIn := func(log string) bool { return isListed(log) && !e.takenBy(log, 0) }
+	return !e.Complete && (slices.ContainsFunc(earlier, failedIn) || failedIn(log) && slices.ContainsFunc(earlier, isListed))
 }

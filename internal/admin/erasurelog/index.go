@@ -7,6 +7,7 @@ import (
 
 	"keyferry.example/keyferry/internal/admin/recovery"
 	"keyferry.example/keyferry/internal/operator"
+	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -210,11 +211,22 @@ func (x *Index) late(mentions []mention, fills []recovery.Basis, repeats recover
 				return (m.Complete || repeats == recovery.AnyRepeat) && x.repeats(m.Entry, e.Entry, fills[i:])
 			}
 			if !had && x.withdrawn[e.ID] == stillWanted && e.precedes(fill) && !slices.ContainsFunc(mentions, repeated) {
-				late = append(late, recovery.LateErasure{ID: e.ID, Fill: fill.Log, Started: kt.Timestamp(e.Started.UnixMilli()), EndIn: e.endIn, Redundant: x.isRedundant(e, mentions)})
+				late = append(late, e.asLate(fill, x.isRedundant(e, mentions)))
 			}
 		}
 	}
 	return late
+}
+
+func (e mention) asLate(fill recovery.Basis, redundant bool) recovery.LateErasure {
+	began := func(log string) kt.Size { start, _ := e.startIn(log); return start.Size }
+	reach := func(log string) kt.Size {
+		if end := e.endIn(log); end != (protocol.Moment{}) {
+			return end.Size
+		}
+		return began(log)
+	}
+	return recovery.LateErasure{ID: e.ID, Fill: fill.Log, Began: began(fill.Log), Reach: reach, Redundant: redundant}
 }
 
 // precedes reports whether an erasure was meant for a log that a fill abandoned, and did not reach the fill's copies.

@@ -41,7 +41,7 @@ type ErasureLog interface {
 	Undated(log string, label []byte, entry kt.Position, added time.Time) []string
 	// Incomplete returns the IDs of those that named a label, unless they or a later one have completed and cannot be a thief's.
 	Incomplete(label []byte) []string
-	// FailedBefore reports whether some log before another did not take an erasure, so that a value which it was meant for may have moved on.
+	// FailedBefore reports whether an erasure failed in such a way that a value which it was meant for may have moved on to a log.
 	FailedBefore(id, log string) bool
 	// IsComplete reports whether an erasure's record says that it completed, whoever made the record.
 	IsComplete(id string) bool

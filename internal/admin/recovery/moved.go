@@ -68,14 +68,21 @@ func (r *Recovery) traceCopies(ctx context.Context, p *plan) error {
 				if !known && a.current {
 					undated = append(undated, undatedValue{a.label, r.ErasureLog.Incomplete(a.label), r.failedBefore(s.log.Name, a.label)})
 				}
-				return o == original{} || r.judgeCopy(s, a, log, o) || o.version > 0 // a first version may be a copy in its turn
+				if o == (original{}) || r.judgeCopy(s, a, log, o) {
+					return true
+				}
+				if ids := r.ErasureLog.Undated(log.Name, a.label, o.entry, o.added); a.current && len(ids) > 0 {
+					undated = append(undated, undatedValue{a.label, ids, ids})
+				}
+				return o.version > 0 // a first version may be a copy in its turn
 			})
 		}
 		for _, l := range s.erasedLabels {
-			if len(l.undated) > 0 && !l.dropped && !s.coveredCopies[string(l.label)] && !s.counted(l.label) {
+			if len(l.undated) > 0 && !l.dropped && !s.counted(l.label) {
 				undated = append(undated, undatedValue{l.label, l.undated, l.undated})
 			}
 		}
+		undated = slices.DeleteFunc(undated, func(u undatedValue) bool { return s.coveredCopies[string(u.label)] })
 		if err := cmp.Or(ctx.Err(), r.checkUndated(s, undated)); err != nil {
 			return err
 		}

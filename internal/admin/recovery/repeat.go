@@ -22,11 +22,11 @@ import (
 
 // LateErasure is an erasure of one label that a fill lacked.
 type LateErasure struct {
-	ID      string
-	Fill    string // the log that was filled
-	Started kt.Timestamp
-	// EndIn returns the head at which a log had erased the label, or zero if it did not take the erasure.
-	EndIn func(log string) protocol.Moment
+	ID    string
+	Fill  string  // the log that was filled
+	Began kt.Size // a size that it had when the erasure began, or zero
+	// Reach returns a size up to which the erasure is sure to cover the label's versions in a log.
+	Reach func(log string) kt.Size
 	// Redundant says that it did not complete, and was meant for no more than another erasure of the label.
 	Redundant bool
 }
@@ -375,7 +375,7 @@ func (f *recordedFill) wrote(first operator.Addition) bool {
 // If an earlier fill lacked that too, the owner may have saved between the two.
 func (f *recordedFill) copiedOnlyBefore(e LateErasure) bool {
 	for log, size := range f.ends {
-		if size > e.EndIn(log).Size && (f.Began == 0 || e.Started < f.Began) {
+		if size > e.Reach(log) && e.Began < f.from.Size() {
 			return false
 		}
 	}
