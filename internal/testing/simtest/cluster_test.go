@@ -74,7 +74,7 @@ type cluster struct {
 	unattended bool // no operator vouches for a log
 	truthful   bool // the operator vouches only for a log that has lost no head
 
-	readLimit time.Duration // of a phone's connection, if not the usual
+	batchLimit time.Duration // how long a phone waits for a batch, if not the usual
 
 	lookupBudget int64             // of the lookup servers that start from now on, if not the usual
 	mostVersions map[string]uint64 // likewise in a partition of each log

@@ -99,7 +99,7 @@ func TestLookupServersGatherFromEachOtherWhileAnyKeeperIsUp(t *testing.T) {
 	for name, lose := range map[string]func(*sim.Machine){"killed": (*sim.Machine).Kill, "dark": (*sim.Machine).PowerCut} {
 		t.Run(name, func(t *testing.T) {
 			c, gathered := start(t, 1, gathering), 0
-			c.readLimit = 5 * time.Second // as a phone waits for a batch, which outlasts a server's wait for a dark holder
+			c.batchLimit = 5 * time.Second // as a phone waits for a batch, which outlasts a server's wait for a dark holder
 			labels := c.accounts(200)[:20]
 			c.spareVoters(func(m sim.Message) bool {
 				if isGathering(m) {

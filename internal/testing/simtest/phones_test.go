@@ -20,9 +20,12 @@ import (
 
 // RoundTrip implements api.Transport. Phones share the operator's machine, which is never cut off.
 func (c *cluster) RoundTrip(ctx context.Context, url string, request *api.Request) (*api.Reply, error) {
-	limit := cmp.Or(c.readLimit, 2*time.Second)
-	if request.Op == api.OpUpdate {
+	limit := 2 * time.Second
+	switch request.Op {
+	case api.OpUpdate:
 		limit = 10 * time.Second
+	case api.OpBatch:
+		limit = cmp.Or(c.batchLimit, limit)
 	}
 	question := &protocol.Question{Request: *request, Current: request.ThenSearch}
 	answer, err := protocol.Ask.Call(ctx, c.Operator.Net, strings.TrimPrefix(url, "https://"), question, limit)
