@@ -79,6 +79,9 @@ func (a *app) migrateCommand() *cobra.Command {
 			if err := operatorOf(f).DeclareOff(ctx, log, off); err != nil {
 				return err
 			}
+			if p, err := operatorOf(f).Progress(ctx, log); err == nil && !p.Declared {
+				return a.print(p, "No move out of the %s log has been started, and none will wait for those servers.", log)
+			}
 		}
 		return a.afterStep(ctx, f, log, resumeMove(ctx, f, log))
 	})

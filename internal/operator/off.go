@@ -11,7 +11,7 @@ import (
 )
 
 // DeclareOff lets a log's move pass some servers, on the operator's word that their machines are off. It refuses
-// a server that answers, and a name that is neither listed nor a leaseholder. A shared lookup server goes by its own name too.
+// a server that answers, and a name that is neither listed, nor remembered, nor a leaseholder. A shared lookup server goes by its own name too.
 func (o Operator) DeclareOff(ctx context.Context, name string, servers []string) error {
 	log, err := findLog(o.Layout(), name)
 	if err != nil {
@@ -25,7 +25,7 @@ func (o Operator) DeclareOff(ctx context.Context, name string, servers []string)
 		return api.Errorf(api.Unfinished, "every sequencer of log %q must first run this release", name)
 	}
 	listed, off := slices.Concat(log.Replicas(), log.Lookups), slices.Clone(servers)
-	unlisted := slices.Concat(leader.Clearing.Removed, leader.Clearing.Silent) // the leader's layout may be older than the operator's
+	unlisted := slices.Concat(leader.Clearing.Removed, leader.Clearing.Released, leader.Clearing.Silent) // the leader's layout may be older than the operator's
 	for i, server := range servers {
 		at := slices.IndexFunc(listed, func(n *layout.Node) bool { return n.Name == server || n.Server == server })
 		if at < 0 {

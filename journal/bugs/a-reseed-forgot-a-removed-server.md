@@ -12,6 +12,10 @@ It drops a name only when the leader says that it has released that server, and 
 **The argument.** A server gets its first lease only while some layout lists it. Each later layout lists it or remembers it, until a leader has taken its resignation or the operator's word. So a reseed enrols every server that the lost sequencers still waited for.
 One gap is left: a server that 0.7.0 removed, if the sequencers are lost before this release's first `init`. The changelog has that step.
 
+**What a tester of the fix, a model, found.** One `init` by 0.7.0 dropped the names again. A new format for `cluster.json` would stop that release's nodes too, in the middle of a roll. So `secrets.json`, which no node reads, has a new format
+while any name is remembered, and that `init` refuses the folder. The tester's script demanded that it succeed, so our copy lets it fail and changes nothing else. The command that `reseed` prints also failed outside a move, and when repeated.
+It now succeeds, which `is_off.txtar` checks.
+
 **The other design.** The leader could send its leaseholders to the replicas, which a reseed already asks. That needs a new file on each replica, and misses a server that is removed while the sequencers are down. We did not build it.
 
 **Cost.** After a reseed, a move also waits for the last servers to be removed although they resigned, until the operator declares them off. `reseed` prints that command. `init` makes one more call to each log's leader.

@@ -18,6 +18,10 @@ func (d *deployment) carryFormerServers(before *layout.Cluster) {
 	}
 }
 
+func hasFormerServers(cluster *layout.Cluster) bool {
+	return slices.ContainsFunc(cluster.Logs, func(l *layout.Log) bool { return len(l.FormerServers) > 0 })
+}
+
 // clearingOf returns what a log's leader says of its leaseholders, which is nothing if it is not asked or is silent.
 func (d *deployment) clearingOf(log *layout.Log) *protocol.Clearing {
 	if d.asksLogs() && len(log.Sequencers) > 0 {

@@ -1,6 +1,8 @@
 package deploy
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -19,6 +21,10 @@ func TestALogNamesTheServersThatItHasLost(t *testing.T) {
 		must(0, initText(dir, Options{}, `period = "1s"`, setting+"]"))
 		if got := strings.Join(open(t, dir).Layout().Log("old").FormerServers, ""); got != step.former {
 			t.Errorf("after %q the former servers are %q, want %q", step.listed, got, step.former)
+		}
+		secrets := string(must(os.ReadFile(filepath.Join(dir, secretsFile))))
+		if refused := strings.Contains(secrets, `"keyferry secrets 3"`); refused != (step.former != "") {
+			t.Errorf("after %q, the init of 0.7.0 refuses the folder: %t", step.listed, refused)
 		}
 	}
 }

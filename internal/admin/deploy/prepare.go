@@ -217,7 +217,7 @@ func (d *deployment) derive(before *manifest) error {
 			m.Listed = m.Revision
 		}
 	}
-	d.encoded = encode(m)
+	d.encoded, d.secrets.FormerServers = encode(m), hasFormerServers(m.Layout)
 	d.secrets.Revision, d.secrets.Manifest, d.secrets.Rotation = m.Revision, d.encoded, d.rotation
 	return nil
 }

@@ -119,17 +119,25 @@ type secrets struct {
 	// one step with the keys, so a run that is cut short has either changed nothing or can be finished.
 	Manifest json.RawMessage `json:"manifest,omitempty"`
 	Rotation string          `json:"rotation,omitempty"`
+	// FormerServers says that the manifest names some.
+	FormerServers bool `json:"former_servers,omitempty"`
 }
 
-// The second format has a log whose keys are in a service.
+// The second format has a log whose keys are in a service. The third keeps the init of release 0.7.0 from dropping
+// a log's former servers. The manifest's own format cannot do that, since that release's nodes must still read it.
 func (s *secrets) format() string {
+	if s.FormerServers {
+		return s.formats()[2]
+	}
 	if slices.ContainsFunc(slices.Collect(maps.Values(s.Logs)), logSecrets.inService) {
 		return s.formats()[1]
 	}
 	return s.formats()[0]
 }
 
-func (*secrets) formats() []string { return []string{"keyferry secrets 1", "keyferry secrets 2"} }
+func (*secrets) formats() []string {
+	return []string{"keyferry secrets 1", "keyferry secrets 2", "keyferry secrets 3"}
+}
 
 type logSecrets struct {
 	LogKeys
