@@ -61,3 +61,11 @@ The second function for coverage, the rule that dated an erasure by its end if i
 
 - Whether an erasure of 0.6.1 came before a fill still goes by clocks. That decides only whether the operator is told to repeat it.
 - A value that is saved after an attempt's mark, and moves while that same command still runs, is destroyed in the next log. No attempt has exited by then.
+- By reading: if a successor is added and a label moves to it while an attempt stalls, the attempt exits with 3, and must be repeated. Otherwise a recovery asks about that copy only while the earlier log can be read.
+
+## Seeds
+
+| Test | Fresh seeds | Result |
+| --- | --- | --- |
+| `TestErasureSeeds` | 81000000 to 81000299; after the last fix, 81002000 to 81002039 | All pass. A run of 720 more was stopped to free the machine, with no result. |
+| `TestRecoverySeeds` | 82000000 to 82000419; after the last fix, 82000420 to 82000509 | 82000096 failed, as above, and passes with its fix. The rest pass. |
