@@ -24,6 +24,8 @@ const (
 	paddingInterval = 4 * time.Millisecond
 	// signedPaddingInterval takes its place in a log with a signer, whose service may have a quota that other logs share.
 	signedPaddingInterval = 100 * time.Millisecond
+	// A signer's failure may be a quota's, so each outage doubles that interval, up to mostDoublings. One doubling lapses in each doublingLife.
+	mostDoublings, doublingLife = 4, 10 * time.Minute
 	// One reservation covers as much padding as takes paddingPerWait times its own wait, so that distant witnesses
 	// slow a seal little. Writes wait for the end of that padding, so it lasts at most longestPadding.
 	paddingPerWait, longestPadding = 8, 500 * time.Millisecond
@@ -52,9 +54,9 @@ type leader struct {
 	due     time.Duration // the uptime at which the open epoch is to end
 	ended   time.Duration // the uptime at which this leader last ended one, or took office
 	leapDue time.Duration // the uptime from which it follows clocks that are far ahead, or zero if they are not
-	// signerOutages counts the times that the signer has begun to fail during the padding, and signerFails says whether it still does.
-	signerOutages int
-	signerFails   bool
+	// slowUntil is the uptime at which the padding regains its pace, after the signer's outages. signerFails says that one is under way.
+	slowUntil   time.Duration
+	signerFails bool
 	// heldBack says that the other nodes' clocks refused the last leap.
 	heldBack bool
 	// reserveWait is how long the witnesses last took, and epochTime how long the last epoch did without them.
@@ -137,13 +139,16 @@ func (l *leader) endEpoch(ctx context.Context) error {
 	return nil
 }
 
-// paddingPause returns the least time between two epochs of padding. A signer's failure may be a quota's, so each outage doubles it.
+// paddingPause returns the least time between two epochs of padding.
 func (l *leader) paddingPause() time.Duration {
 	if l.signer == nil {
 		return paddingInterval
 	}
-	const mostDoublings = 4
-	return signedPaddingInterval << min(l.signerOutages, mostDoublings)
+	return signedPaddingInterval << l.doublings()
+}
+
+func (l *leader) doublings() time.Duration {
+	return (max(l.slowUntil-l.env.Host.Uptime(), 0) + doublingLife - 1) / doublingLife
 }
 
 // withPadding adds to the end of an epoch the padding that its reservation is to cover.

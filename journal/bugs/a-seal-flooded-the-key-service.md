@@ -13,3 +13,6 @@ Found by the tester of signers, a model, as signers/04.
 **Test.** `TestASealKeepsWithinAKeyServicesQuota`: a quota of 11 is never tripped, and one of 4 twice at most. Without the fix, 300 entries tripped them five and eight times. In the case the live log's longest gap fell from 20 s to 1 s.
 
 **Cost.** The longest seal of such a log takes about two hours, in place of ten minutes. One that comes a window after the move began needs no padding.
+
+**What the first fix got wrong.** Nothing undid a halving, and its tester, a model, slowed a seal to one head a second with four short restarts of the signer. One halving now lapses every ten minutes.
+So a quota that is too low is tripped about that often, where before it was tripped at most four times. `TestPaddingRegainsItsPaceAfterTheSignerHasFailed` shows the return.

@@ -43,3 +43,24 @@ func padUnderQuota(c *cluster, padding kt.Size, quota int, block time.Duration) 
 	c.eventually(time.Hour, "the padding ends", func() bool { return c.oracle.last["old"] >= target })
 	return blocks
 }
+
+func TestPaddingRegainsItsPaceAfterTheSignerHasFailed(t *testing.T) {
+	c := startWithSigners(t, shape{logs: 1, sequencers: 1, cells: []int{1}, bits: 1})
+	c.declareAMove()
+	c.must(c.padTo(60_000))
+	headsIn := func(d time.Duration) kt.Size {
+		before := c.oracle.last["old"]
+		c.Sleep(d)
+		return c.oracle.last["old"] - before
+	}
+	c.Sleep(2 * time.Second) // the padding has begun
+	usual := headsIn(5 * time.Second)
+	c.loseKeyService("old")
+	c.Sleep(time.Second)
+	clear(c.signers.ailments)
+	slowed := headsIn(5 * time.Second)
+	c.leader("old").Gain(10 * time.Minute)
+	if again := headsIn(5 * time.Second); slowed > usual*6/10 || again < usual*9/10 {
+		t.Errorf("in 5 s it signed %d heads at first, %d after the failure, and %d ten minutes later", usual, slowed, again)
+	}
+}
