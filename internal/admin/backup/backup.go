@@ -162,7 +162,7 @@ func (m *manifest) mayFollow(last *manifest) error {
 }
 
 func (b *Backup) copyLogs(ctx context.Context, r *run, next *manifest) error {
-	mayLack := func(log *layout.Log) bool { return b.keepRetired(ctx, r, next, log) }
+	mayLack := func(log *layout.Log) bool { return b.keepLeft(ctx, r, next, log) }
 	sources, err := chooseHeads(ctx, store.Donors{Host: b.Host, Net: b.Net}, b.Layout(), cmp.Or(b.votersWait, patience), mayLack)
 	r.now = moment{next.began, clusterTime(ctx, b.Operator, sources)}
 	for _, s := range sources {

@@ -80,16 +80,16 @@ func (b *Backup) keepDeparted(ctx context.Context, r *run, next *manifest) error
 	return ctx.Err()
 }
 
-// keepRetired reports whether a log that is silent has retired. If so, the run keeps any copy that it has, saves the rest, and fails.
-func (b *Backup) keepRetired(ctx context.Context, r *run, next *manifest, log *layout.Log) bool {
-	if retired, _ := (retire.Operator{Host: b.Host, Net: b.Net, Layout: b.Layout}).RecordsRetirement(ctx, log); !retired { // silence is no record
+// keepLeft reports whether a log that is silent has retired, or been left by a recovery. If so, the run keeps any copy that it has, saves the rest, and fails.
+func (b *Backup) keepLeft(ctx context.Context, r *run, next *manifest, log *layout.Log) bool {
+	if !b.isLeftForGood(ctx, log) {
 		return false
 	}
 	if last := r.last.log(log); last != nil && next.log(log) == nil {
 		next.logs = append(next.logs, *last)
 	}
-	r.flaws = append(r.flaws, api.Errorf(api.Unfinished, "log %q has retired and is stopped, so no erasure reaches the backup's copy of it. "+
-		"Take its nodes and cells out of the cluster file, as the runbook's last step says", log.Name))
+	r.flaws = append(r.flaws, api.Errorf(api.Unfinished, "log %q has retired or been recovered, and is stopped, so no erasure reaches the backup's copy of it. "+
+		"Take its nodes and cells out of the cluster file, as the last steps of both procedures say", log.Name))
 	return true
 }
 
