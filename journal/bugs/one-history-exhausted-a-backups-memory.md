@@ -14,4 +14,4 @@ Its first form passed either way, since the heap was still shrinking from the se
 
 **Cost.** Room in `TMPDIR` for the longest history of each partition that is being unpacked, and a second encoding of such labels. Others take the path that they took before.
 
-**Open.** We have not run it at ten times the failing size. `recover --stolen` still holds all of a backup's erased values in memory.
+**Open.** We have not run it at ten times the failing size. `recover --stolen` still holds all of a backup's erased values in memory. This fix's tester, a model, measured 424 MiB for 300 MiB of them, and that is a known issue.
