@@ -123,6 +123,12 @@ func TestEvictionsByTheSystemAreNoticed(t *testing.T) {
 	noticeAnEviction(t, func(page []byte) { t.Log(Resident(page)[0]) }) // a fault that nothing foresaw
 }
 
+func TestAFaultAloneCausesASurvey(t *testing.T) {
+	onlyAfterFaults.Store(true)
+	defer onlyAfterFaults.Store(false)
+	noticeAnEviction(t, func(page []byte) { populate(page) }) // which Linux always counts
+}
+
 // That is how a fault looks if Linux has not counted it.
 func TestEvictionsAreNoticedWithNoFault(t *testing.T) {
 	noticeAnEviction(t, func([]byte) {})

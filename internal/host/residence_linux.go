@@ -2,6 +2,7 @@ package host
 
 import (
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -57,6 +58,9 @@ const quietRounds = 30
 // idleRounds is the most gap. Linux does not count a slow fault that the runtime's signal to yield has interrupted.
 const idleRounds = 100
 
+// onlyAfterFaults lifts that limit, so that a test can tell what caused a survey.
+var onlyAfterFaults atomic.Bool
+
 // watchEvictions surveys all views again whenever the process has waited in a fault, and now and then besides,
 // since the system tells nobody what it evicts.
 func watchEvictions() {
@@ -67,7 +71,7 @@ func watchEvictions() {
 		faults := int64(used.Majflt)                //nolint:unconvert // it is narrower on some processors
 		noteMisses(int32(min(faults-seen, manyMisses)))
 		seen = faults
-		if faults != surveyed && (Missing() || rested >= quietRounds) || rested >= idleRounds || Blocked() > manyBlocked {
+		if faults != surveyed && (Missing() || rested >= quietRounds) || rested >= idleRounds && !onlyAfterFaults.Load() || Blocked() > manyBlocked {
 			surveyed, rested = faults, 0
 			evicting.Store(surveyViews())
 		} else {
