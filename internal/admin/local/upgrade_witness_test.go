@@ -32,8 +32,8 @@ func TestRollingUpgradeOfALogWithOneWitness(t *testing.T) {
 		r.must(r.WaitReady(t.Context(), name))
 		r.command(later, "update", "--device=phone", "alice", fmt.Sprint("key ", i))
 	}
-	if found, err := r.phone().Lookup(t.Context(), []byte("alice")); err != nil || int(found.Version) < len(order)-1 {
-		t.Errorf("after %d restarts, alice has version %d (%v)", len(order), found.Version, err)
+	if found, err := r.phone().Lookup(t.Context(), []byte("alice")); err != nil || int(found.Version) != len(order) || string(found.Value) != fmt.Sprint("key ", len(order)-1) {
+		t.Errorf("after %d restarts, alice has %q at version %d (%v)", len(order), found.Value, found.Version, err)
 	}
 }
 
