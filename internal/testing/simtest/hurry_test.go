@@ -19,10 +19,14 @@ func TestHurriedLabelSeeds(t *testing.T) {
 	first, last := seedRange(t)
 	for seed := first; seed <= last; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			w := sim.New(t, seed)
-			s := drawShape(w)
-			s.movers, s.lookups = 2, w.Rand.IntN(3)
-			newCluster(t, w, s).raceHurriedLabels(seed%2 == 0)
+			for _, insist := range []bool{true, false} {
+				t.Run(fmt.Sprint("insist=", insist), func(t *testing.T) {
+					w := sim.New(t, seed)
+					s := drawShape(w)
+					s.movers, s.lookups = 2, w.Rand.IntN(3)
+					newCluster(t, w, s).raceHurriedLabels(insist)
+				})
+			}
 		})
 	}
 }
