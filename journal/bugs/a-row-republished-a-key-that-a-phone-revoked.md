@@ -16,3 +16,6 @@ revoked key as a new version, and ended the flag.
 **What the first fix missed.** The tester of the fix, a model, used an account that began after the chosen head. It has no copy to mark, so its conflict stayed `recovered`. The recovery now notes the fingerprints of such
 labels in the record of erasures, which publishers read and which outlasts moves and recoveries. We rejected a mark of erasure, which would tell phones something false, and a list in the new log, which every move would
 have to carry. It costs one more scan of the sources if a copy goes beyond the end. `TestARowIsInConflictWithAPhonesWriteToALabelThatARecoveryLeftOut` failed without it.
+
+That second fix took a label for copied if the old log had only the tombstone of a sign-up in a move. The same tester found that. Only labels with a value now count, which
+`TestARowIsInConflictWithAPhonesWriteToALostSignUpInAMove` shows.

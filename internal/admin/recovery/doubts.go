@@ -39,7 +39,7 @@ func (r *Recovery) findSuperseded(ctx context.Context, p *plan) error {
 		s.superseded = replacements{}
 		err := s.compareArrivals(arrivals)
 		if err == nil && known == nil && slices.ContainsFunc(s.survivors, func(v survivor) bool { return s.shared(v) < v.Head().Size() }) {
-			known, err = fingerprintsIn(p.sources)
+			known, err = fingerprintsIn(p.sources, hasValue)
 		}
 		if err == nil {
 			err = r.scanBeyond(ctx, s, everyCopy, func(label []byte, version kt.Version, value []byte, byPhone bool) {
@@ -84,6 +84,12 @@ func (s *source) compareArrivals(arrivals []arrival) error {
 			}
 		}
 	})
+}
+
+// hasValue reports whether a label has more than the tombstone that a sign-up in the next log leaves.
+func hasValue(record *store.Record) bool {
+	_, found := lastBeforeTombstone(record)
+	return found
 }
 
 func everyCopy(survivor) bool { return true }

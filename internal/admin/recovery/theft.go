@@ -81,7 +81,7 @@ func (r *Recovery) findChanged(ctx context.Context, s *source, p *progress) (lab
 // findSignUps returns the target's labels that none of some sources had as of its end. No copy need show them, so it asks the target.
 // The fingerprints are keyed anew in each process, so a thief cannot choose a label that passes for another.
 func (r *Recovery) findSignUps(ctx context.Context, sources []*source, size kt.Size) (labels [][]byte, err error) {
-	known, err := fingerprintsIn(sources)
+	known, err := fingerprintsIn(sources, func(*store.Record) bool { return true })
 	if err != nil {
 		return nil, err
 	}
@@ -93,10 +93,15 @@ func (r *Recovery) findSignUps(ctx context.Context, sources []*source, size kt.S
 	return labels, err
 }
 
-// fingerprintsIn returns those of the users' labels that some sources have as of their ends, in order.
-func fingerprintsIn(sources []*source) (known []uint64, _ error) {
+// fingerprintsIn returns those of the users' labels that some sources have as of their ends and that pass a test, in order.
+func fingerprintsIn(sources []*source, passes func(*store.Record) bool) (known []uint64, _ error) {
 	for _, s := range sources {
-		if err := s.eachUser(func(_ survivor, label []byte, _ *store.Record) { known = append(known, fingerprint(label)) }); err != nil {
+		err := s.eachUser(func(_ survivor, label []byte, record *store.Record) {
+			if passes(record) {
+				known = append(known, fingerprint(label))
+			}
+		})
+		if err != nil {
 			return nil, err
 		}
 	}

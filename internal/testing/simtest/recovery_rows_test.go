@@ -183,3 +183,14 @@ func TestARowIsInConflictWithAPhonesWriteToALabelThatARecoveryLeftOut(t *testing
 		})
 	}
 }
+
+// Such a sign-up leaves only a tombstone in the old log, whose chosen head has that.
+func TestARowIsInConflictWithAPhonesWriteToALostSignUpInAMove(t *testing.T) {
+	r := startRescue(t, 1)
+	r.moveAll("old")
+	inNew := r.backUp("new")
+	r.expectRows("alice revoked 1 = saved new:0")
+	r.set("alice", "her phone's")
+	r.recover(trusting(r.job(r.addLog(), r.kill("old"), r.kill("new")), inNew))
+	r.expectConflict(r.watchingPublisher(), "alice", publish.Written)
+}
