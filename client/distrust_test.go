@@ -197,6 +197,29 @@ func TestExpectingARevivedKeyUnwarnedHidesNoLoss(t *testing.T) {
 	})
 }
 
+func TestAnEarlierWarningLetsNoExpectHideASecondLoss(t *testing.T) {
+	run(t, func(_ *testing.T, d *directory) {
+		p := d.distrusting(loseARevocation)
+		kept := p.d.fork()
+		p.d.set("alice", "another device's revocation")
+		p.heed()
+		p.recoverTo(kept)
+		p.expect("bob", "", 0)
+		p.await("a stolen key")
+		p.expectReverted("a stolen key", 0, true)
+	})
+}
+
+func TestAValueIsNoLongerSoundOnceItsExpectationIsWithdrawn(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.distrusting(loseARevocation)
+		p.await("a stolen key")
+		check(t, p.Unexpect(ctx, []byte("alice"), []byte("a stolen key")))
+		p.restart()
+		p.refusedLookup("a stolen key")
+	})
+}
+
 // Release 0.7.0 stored these states after the stories that their names tell.
 func TestAStateOfRelease070KeepsItsFlags(t *testing.T) {
 	for name, flagged := range map[string]bool{

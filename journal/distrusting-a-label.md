@@ -40,8 +40,8 @@ Only the chosen one was built.
 
 The search for dishonest logs now requires the flag after the report too, and has a proxy, a balancer and a full disk. It catches each of the nine bugs that
 were planted for these fixes within 100 seeds. Seeds 0 to 11,999 passed before the testers' last finds were fixed, and so did the dishonest half of
-200,000,000 to 200,005,999. We stopped that run to free the machine. Seeds 210,000,000 to 210,001,499 passed before the very last fix, which only adds a checked
-value to a mark. That is far short of the 100,000 that we wanted.
+200,000,000 to 200,005,999. We stopped that run to free the machine. Seeds 210,000,000 to 210,001,499 passed before the last two fixes, which concern a checked
+value and an expected one. That is far short of the 100,000 that we wanted.
 
 ## The price
 

@@ -27,7 +27,9 @@ acknowledged. They now require the flag, and then end it by a check or a save: `
   upgraded messenger showed a revoked key. They now honour a note until the value is checked or replaced. `TestMessengerAfterMishaps` covers the messenger,
   and no test covers the old notes of the page, Kotlin or Swift.
 - A repair that was expected before the report's acknowledgement got a caveat of its own, and so was no longer sound. `Expect` now tells the mark, as
-  `Replace` does, unless the label is both uncompared and unwarned: the value could then be the revived one.
+  `Replace` does, unless the label is uncompared: the value could then be the revived one. We first trusted it if the label was distrusted, and the tester
+  showed that a first recovery's distrust then hid a second's loss. `Unexpect` also left the value sound. `TestAnEarlierWarningLetsNoExpectHideASecondLoss` and
+  `TestAValueIsNoLongerSoundOnceItsExpectationIsWithdrawn` cover those.
   `TestARepairThatIsExpectedBeforeTheReportIsAcknowledgedHasNoFlag` failed before.
 - An owner that checked a repair before its first `Monitor` distrusted the label again on reading the copy. The mark now trusts a checked value.
   `TestAnOwnersCheckOutlastsItsFirstReadingOfTheCopy` failed before.

@@ -69,7 +69,10 @@ func Ahead(s *State, a *Account) (key string, value []byte) {
 func Unexpect(s *State, label []byte, digest kt.Hash) {
 	if a := s.Accounts[string(label)]; a != nil {
 		a = a.Clone()
-		a.Expected.Withdraw(digest)
+		awaited := len(a.Expected.Awaited())
+		if a.Expected.Withdraw(digest); len(a.Expected.Awaited()) < awaited {
+			withdrawChosen(s, label, digest)
+		}
 		s.SetAccount(a)
 	}
 }

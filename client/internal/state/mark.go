@@ -55,10 +55,21 @@ func (s *State) Compared(label string) {
 func (s *State) TrustSent(label, value []byte) { trustChosen(s, label, digestOfValue(value)) }
 
 // TrustExpected is TrustSent for the digest of a value that the account service is to write. Expect makes no request, so it cannot
-// compare the label first. Until the device has done that or warned of the label, the value may be the revived one, and is not trusted.
+// compare the label first. Until the device has done that, the value may be the revived one, and is not trusted.
 func TrustExpected(s *State, label []byte, digest kt.Hash) {
-	if _, warned := s.Distrusted[string(label)]; warned || !s.Recovery.Marks[string(label)].Uncompared() {
+	if !s.Recovery.Marks[string(label)].Uncompared() {
 		trustChosen(s, label, digest)
+	}
+}
+
+// withdrawChosen undoes trustChosen, for a value that will not be written after all.
+func withdrawChosen(s *State, label []byte, digest kt.Hash) {
+	if d, distrusted := s.Distrusted[string(label)]; distrusted {
+		setDistrust(s, label, d.without(digest))
+	}
+	if m, marked := s.Recovery.Marks[string(label)]; marked {
+		m.Trusted = slices.DeleteFunc(slices.Clone(m.Trusted), func(trusted kt.Hash) bool { return trusted == digest })
+		setMark(s, string(label), m)
 	}
 }
 
