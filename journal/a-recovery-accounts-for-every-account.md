@@ -40,3 +40,6 @@ lost folders showed that, and such an erasure is now asked about. With one victi
 | Not counting emptied witnesses | 2 | not run |
 
 The seeds do not draw former lists of witnesses, rows, or a second recovery from a folder that lacks the notice. Those have stories.
+
+Fresh seeds 81000 to 81299 of `TestRecoverySeeds` passed. Of 81000 to 81199 of `TestBackupSeeds`, two failed, 81016 and 81070, and neither had drawn a thief's erasure. In both, the old log had erased a value
+that the new log's copy still had, and the recovery refused for want of a record that covered the copy. We did not reach 1,000 fresh seeds.
