@@ -38,3 +38,7 @@ A tester, a model, broke it in three ways on real processes. Each test failed be
 | A value moved while an erasure ran, which then failed in the new log. Once the old log was gone or silent, a recovery kept it unasked and `--sparing-later` spared it. Part of that was new in our fix. | We took a log that had taken the erasure to have handed nothing on. | The log that has the copy must have taken it too. | `TestACopyThatWasMadeWhileAnErasureFailedIsNotTakenForALaterValue` |
 | After a recovery that lacked the attempt, a fast clock still let a repeat destroy a later key. | That path compared the attempt's clock with the recovery's. | It goes by the attempt's heads in the abandoned logs and in the filled one. | `TestAFastClockGivesUpNoCopyOfALaterValue` |
 | With a slow clock and a move, a recovery asked nothing. | Only an undated value in the label's last log was asked about. | So is a copy's undated original. | `TestASlowClockAndAMoveHideNoErasureFromARecovery` |
+
+The same tester then showed that a repeat which failed after a fill made the next repeat destroy the key that both were to spare. Our change that spares a fill's copy had made that reachable.
+The failed repeat counted as an erasure that the fill lacked, with a start after every copy. But a repeat has no extent of its own, so the plan now passes over it, and its record says for good that it is one.
+`TestAFailedRepeatGivesTheNextNoValueToDestroy` and `TestARepeatDuringAFillGivesTheNextNoValueToDestroy` failed before their fixes.

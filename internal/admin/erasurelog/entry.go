@@ -99,6 +99,9 @@ func (f *Folder) startErasure(labels [][]byte, spared operator.Spared, e *Entry,
 // beforeEverything is where a repeat ends in a log that spares a label, until that log has taken it.
 var beforeEverything = protocol.Moment{Time: 1}
 
+// noLog names the Part that lists the labels for which an attempt is a repeat. No outcome replaces that part, and release 0.7.0 passes over it.
+const noLog = ""
+
 // noteSpared makes the entry cover no version of a label in the logs that spare it, so that no recovery destroys a spared value
 // even if the command is killed. Each log that takes the erasure then says where it ends, which is before any such value.
 func (e *Entry) noteSpared(labels [][]byte, spared operator.Spared) {
@@ -110,6 +113,9 @@ func (e *Entry) noteSpared(labels [][]byte, spared operator.Spared) {
 		ends[log][place] = at
 	}
 	for i, label := range labels {
+		if _, repeated := spared[string(label)]; repeated {
+			note(noLog, e.places[i], beforeEverything)
+		}
 		for _, log := range spared[string(label)].Logs {
 			note(log, e.places[i], beforeEverything)
 		}

@@ -83,7 +83,7 @@ func (x *Index) isRedundant(e mention, all []mention) bool {
 	})
 }
 
-// isRepeat reports whether an attempt took its extent from earlier ones, and some log has not taken it.
+// isRepeat reports whether an attempt took its extent from earlier ones. A record of release 0.7.0 shows that only until its logs have taken it.
 func (e mention) isRepeat() bool {
 	return slices.ContainsFunc(e.Sooner, func(part Part) bool { return e.endIn(part.Log) == beforeEverything })
 }

@@ -211,7 +211,7 @@ func (x *Index) late(mentions []mention, fills []recovery.Basis, repeats recover
 				return (m.Complete || repeats == recovery.AnyRepeat) && x.repeats(m.Entry, e.Entry, fills[i:])
 			}
 			if !had && x.withdrawn[e.ID] == stillWanted && e.precedes(fill) && !slices.ContainsFunc(mentions, repeated) {
-				late = append(late, e.asLate(fill, x.isRedundant(e, mentions)))
+				late = append(late, e.asLate(fill, x.isRedundant(e, mentions) || e.isRepeat()))
 			}
 		}
 	}

@@ -27,7 +27,7 @@ type LateErasure struct {
 	Began kt.Size // a size that it had when the erasure began, or zero
 	// Reach returns a size up to which the erasure is sure to cover the label's versions in a log.
 	Reach func(log string) kt.Size
-	// Redundant says that it did not complete, and was meant for no more than another erasure of the label.
+	// Redundant says that it was meant for no more than another erasure of the label.
 	Redundant bool
 }
 

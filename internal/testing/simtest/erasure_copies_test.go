@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/operator"
+	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
@@ -55,4 +56,44 @@ func TestASlowClockAndAMoveHideNoErasureFromARecovery(t *testing.T) {
 	job := r.job(r.addLog(), left, dead)
 	r.refuses(job, "--erasure "+id)
 	r.refuses(wanting(job, id), `the values of ["alice"]`)
+}
+
+// The first repeat is recorded after the fill and reaches no log, so it counts as an erasure that the fill lacked.
+func TestAFailedRepeatGivesTheNextNoValueToDestroy(t *testing.T) {
+	r := startRescue(t, 1)
+	r.set("alice", "personal")
+	r.failToErase("alice", "old-a-1")
+	r.set("alice", "later")
+	r.fill(r.job("new", r.kill("old")))
+	cut := func() {
+		r.Net.Partition([]*sim.Machine{r.Machine("operator")}, r.machines(r.Layout.Log("new").Replicas()))
+	}
+	for _, meanwhile := range []func(){cut, func() {}} {
+		if err := r.eraseSparing(meanwhile); err == nil || errors.Is(err, errUnsparable) {
+			t.Fatalf("with a dead log in the cluster, the repeat gave %v", err)
+		}
+		r.Net.Heal()
+	}
+	r.publish("new")
+	r.expect("alice", "later")
+}
+
+// The filled log takes the first repeat before it has her copy, so that repeat too counts as an erasure that the fill lacked.
+func TestARepeatDuringAFillGivesTheNextNoValueToDestroy(t *testing.T) {
+	r, repeated := startRescue(t, 1), false
+	r.set("alice", "personal")
+	r.failToErase("alice", "old-a-1")
+	r.set("alice", "later")
+	job := r.job("new", r.kill("old"))
+	job.Net = watched{job.Net, func(_ string, puts *protocol.Puts) error {
+		if puts.Intent == protocol.Fill && !repeated {
+			repeated = true
+			_ = r.eraseSparing(func() {}) // none completes while a dead log is in the cluster
+		}
+		return nil
+	}}
+	r.fill(job)
+	_ = r.eraseSparing(func() {})
+	r.publish("new")
+	r.expect("alice", "later")
 }
