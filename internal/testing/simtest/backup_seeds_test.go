@@ -59,6 +59,8 @@ type vault struct {
 	*rescue
 	objects map[string][]byte
 	all     []*backedUp
+	// requests counts those for erasure. Each has its own reference, since the command takes any other for a repeat.
+	requests int
 	// retaining says that every run keeps erased values. The place must then hold each value in kept.
 	retaining bool
 	kept      []string
@@ -143,7 +145,9 @@ func (v *vault) acceptLoss(job *recovery.Recovery) {
 func (v *vault) change(a *backedUp) {
 	if a.left = v.Chance(0.2); a.left {
 		a.erasing = a.tried
-		if a.doubtful = v.eraseFrom(v.folder, a.label) != nil; !a.doubtful {
+		v.requests++
+		leaving := request{label: a.label, reference: fmt.Sprint("request ", v.requests)}
+		if a.doubtful = second(leaving.attempt(v.operator, v.folder, func() {})) != nil; !a.doubtful {
 			a.erased = a.saved
 		} else {
 			a.erasing = math.MaxInt // its write may still be on its way
