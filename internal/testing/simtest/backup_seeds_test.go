@@ -266,6 +266,8 @@ func (v *vault) settleUntraced(job *recovery.Recovery) {
 	v.failsWith(refusal, "no earlier log shows when they were saved")
 	narrow := *job
 	narrow.KeepUntraced = true
+	v.acceptLoss(&narrow) // the command asks about that next
+	job.Accepted = narrow.Accepted
 	v.need(second(narrow.Preview(ctx, true))) // so --revive hides no other refusal
 	for _, a := range v.all {
 		switch {
