@@ -66,7 +66,7 @@ func TestEachRuleCatchesItsBug(t *testing.T) {
 		check.CaughtUp:  {audits, edit("internal/auditor/auditor.go", "head.Size < a.state.Recalled.Size:", "a.config.Auditor == nil && a.state.Recalled.Size > 0:")},
 		check.InOrder:   {strike + "kill-leaders", planted.Publishing[0].Edits},
 		check.Named:     {strike + "kill-leaders", edit("internal/replica/revision.go", "case !inStep && (", "case false && (")},
-		check.Leased:    {strike + "strand-at-rest", edit("internal/serve/lease/decide.go", " && s.leaseRuns() && phone.Before(s.lease.expires.wall) && phone.Before(s.lease.ends)", "")},
+		check.Leased:    {strike + "strand-at-rest", edit("internal/serve/lease/decide.go", "s.leaseRuns() && latest.Before(s.lease.expires.wall) && latest.Before(s.lease.ends)", "!latest.IsZero()")},
 		check.Audited: {audits, slices.Concat(
 			edit("internal/auditor/auditor.go", "{Timestamp: at,", "{Timestamp: at - 1,"),
 			edit("internal/serve/follow/audited.go", "head.Root || log.Entry(head.Size.Last()).Timestamp != head.Timestamp", "head.Root"),
