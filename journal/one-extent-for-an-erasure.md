@@ -63,6 +63,12 @@ The second function for coverage, the rule that dated an erasure by its end if i
 - A value that is saved after an attempt's mark, and moves while that same command still runs, is destroyed in the next log. No attempt has exited by then.
 - By reading: if a successor is added and a label moves to it while an attempt stalls, the attempt exits with 3, and must be repeated. Otherwise a recovery asks about that copy only while the earlier log can be read.
 
+## Seeds that failed for their operator
+
+`TestBackupSeeds` then failed 12 of seeds 0 to 299, and 2 of 200 fresh ones. We first suspected the handling of thefts, but no failing seed that we opened had a thief. Its operator erased an account a second time without `Begin`,
+and with no new reference. So an old, complete erasure passed for a rival, and the failed attempt for that one's repeat. The command always reads the record first, and refuses such a request.
+The simulated operator now follows the command's steps. `Erase` still runs without `Begin` for the fleet and for other stories, which is a state that should go.
+
 ## Seeds
 
 | Test | Fresh seeds | Result |

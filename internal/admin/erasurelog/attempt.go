@@ -63,7 +63,7 @@ func (t *Log) newEntry(ctx context.Context, labels [][]byte, reference string) *
 
 // Erase erases labels in every log, and succeeds once the servers have purged them, check has passed, and the keepers have confirmed the record.
 // It returns no entry if the erasure could not be recorded in the folder, and so never began.
-// Unless Begin has run, it makes a new erasure, which destroys every value.
+// Begin must have run, unless no erasure has ever named the labels.
 func (t *Log) Erase(ctx context.Context, labels [][]byte, reference string, check func(context.Context) error) (*Entry, operator.Erasure, error) {
 	entry, err := t.folder.startErasure(labels, t.Spared, t.newEntry(ctx, labels, reference), t.operator.Host.Now())
 	if err != nil {
