@@ -61,10 +61,11 @@ func ofLastRelease(net rpc.Network) rpc.Network {
 	}}
 }
 
-// keepingUndated accepts that a recovery keeps the value of one label, if the recovery names just that one.
+// keepingUndated requires that a recovery asks about the value of just one label, and answers with --revive.
 func (r *rescue) keepingUndated(job *recovery.Recovery, label string) *recovery.Recovery {
-	_, err := job.Preview(ctx, true)
-	job.KeepUntraced = strings.Contains(fmt.Sprint(err), fmt.Sprintf("the values of [%q] came to log", label))
+	r.t.Helper()
+	r.refuses(job, fmt.Sprintf("the values of [%q] came to log", label))
+	job.Revive = true
 	return job
 }
 
@@ -131,6 +132,33 @@ func stallErasure(t *testing.T, story string, earlier, beforeRecord bool) {
 
 func layoutOf[T any](fixed T) func() T { return func() T { return fixed } }
 
+// No node hears of the first attempt, and its clock is an hour ahead, so --sparing-later can neither keep a value nor destroy it.
+func TestAFastClockLetsNoRepeatSpareOrDestroyAnUndatedValue(t *testing.T) {
+	for _, value := range []string{"personal", "saved since"} {
+		t.Run(value, func(t *testing.T) {
+			r := startRescue(t, 1)
+			r.set("alice", secretOf("alice"))
+			r.set("alice", "personal")
+			r.operatorSkew = time.Hour
+			r.eraseUnheard(r.folder, "alice")
+			if value != "personal" {
+				r.set("alice", value)
+			}
+			if err := r.eraseSparing(func() {}); !errors.Is(err, errUnsparable) {
+				t.Fatalf("the repeat gave %v", err)
+			}
+			r.expect("alice", value)
+
+			r.need(second(request{label: "alice", reference: "anew"}.attempt(r.operator, r.folder, func() {}))) // the refusal's way on
+			r.expect("alice", "erased")
+			r.set("alice", "later")
+			r.need(r.eraseSparing(func() {}))
+			r.expect("alice", "later")
+			r.checkWithheld("alice")
+		})
+	}
+}
+
 // The log's servers are down at the first attempt. Alice saves again when they are back, and bob does not.
 func TestNoOperatorsClockSetsWhatARepeatDestroys(t *testing.T) {
 	for _, skew := range []time.Duration{-time.Hour, 0, time.Hour} {
@@ -157,7 +185,13 @@ func TestNoOperatorsClockSetsWhatARepeatDestroys(t *testing.T) {
 					t.Errorf("the repeat gave %v", err)
 				}
 				r.expect("alice", "later")
-				_, err := bob.attempt(r.operator, r.folder, func() {})
+				alice.sparing = true
+				_, err := alice.attempt(r.operator, r.folder, func() {})
+				if undated := answering == "nobody" && skew > 0; undated && !errors.Is(err, errUnsparable) || !undated && err != nil {
+					t.Errorf("the repeat with --sparing-later gave %v", err)
+				}
+				r.expect("alice", "later")
+				_, err = bob.attempt(r.operator, r.folder, func() {})
 				if answering == "nobody" && errors.Is(err, errLater) { // which names the way on
 					bob.reference = "3"
 					_, err = bob.attempt(r.operator, r.folder, func() {})

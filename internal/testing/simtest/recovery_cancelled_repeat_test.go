@@ -70,7 +70,10 @@ func TestNoValuesAgeIsJudgedAfterACancellation(t *testing.T) {
 			_ = r.eraseFrom(r.folder, "carol") // with --including-later. It cannot complete while a log is down.
 			further := recovering(r.addLog(), append(left, filled)...)
 			further.Erasures = []string{recovery.AllErasures}
-			r.fill(r.keepingUndated(further, "alice"))
+			if story != "erase save add fill reopen lose" { // whose recovery must ask nothing
+				r.keepingUndated(further, "alice")
+			}
+			r.fill(further)
 			r.withdraw(id)
 			r.publish(further.Target.Name)
 			r.expect("alice", "later")
