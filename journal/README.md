@@ -10,7 +10,7 @@ stand](#decisions-that-stand), [decisions that were replaced](#decisions-that-we
 
 ## Start here
 
-[The round of growth](the-round-of-growth.md) says what is done and what is open. These entries then give the core of
+[The round of bugs](the-round-of-bugs.md) says what is done and what is open, and [the round of growth](the-round-of-growth.md) what came before. These entries then give the core of
 today's design:
 
 1. [The main job](main-job.md): the one workload by which designs are ranked.
@@ -231,6 +231,8 @@ Where a later entry changed part of a decision, the row says so.
 | [A backup retains erased values for a week](retaining-erased-values.md) | How are a thief's erasures undone? |
 | [Backups go over TLS, and a check leaves no values](backups-leave-no-stray-values.md) | Where could a backup leak values? |
 | [Repeating an erasure](repeating-an-erasure.md) | Which values does a repeat destroy? |
+| [One extent for an erasure](one-extent-for-an-erasure.md) | What may each attempt at an erasure destroy? |
+| [A recovery accounts for every account](a-recovery-accounts-for-every-account.md) | How does an operator learn what a recovery gives up? |
 
 ### The client and its updates
 
@@ -252,6 +254,8 @@ Where a later entry changed part of a decision, the row says so.
 | [Every write names its base](every-write-names-its-base.md) | Why did `Update` go? |
 | [A revived key is an error, and every seal is pinned](a-revived-key-is-an-error.md) | What does a lookup return after a lossy recovery? |
 | [A version without its value is withheld, not erased](withheld-versions.md) | When may a phone believe that a value was erased? |
+| [Distrusting a label](distrusting-a-label.md) | What ends the doubt about a key that a recovery took back? |
+| [Two false alarms that no client can remove](two-false-alarms-that-stay.md) | Why do they stay? |
 
 ### Publishing and tokens
 
@@ -444,6 +448,8 @@ All the reviewers and testers were models.
 | [Reviewing the keepers and the first holder](reviewing-the-keepers-and-the-first-holder.md) | Can the cheaper misses give a wrong path? |
 | [A review of the voters' stores, and a voter that never caught up](a-review-of-the-voters-stores.md) | Are the changes to the stores safe, and why did one voter stay behind? |
 | [Reviewing the caches, the roll and the packets](reviewing-the-caches-the-roll-and-the-packets.md) | Do the caches change a verdict, or can a sleeper be lost? |
+| [Restoring the eased tests of 0.7.0](restoring-the-eased-tests-of-0.7.0.md) | What had each lost, and does the product pass it again? |
+| [What we ran after the fixes to leases](leases-after-the-fixes.md) | Which seeds and cases cover those fixes? |
 
 ## Bugs
 

@@ -1,0 +1,108 @@
+# The round of bugs
+
+This round began at 0.7.0 (a753aa65), and has four parts. **One is done.** A part that CI refuses counts too.
+
+| Part | Plan | State |
+| --- | --- | --- |
+| 1 | Every loss and wrong answer, the crashes of plain use, the refill and the edges' tops, and the eased tests | Done, but for what is listed below |
+| 2 | A nearly full cluster, and then the faults at a quarter of the size. The other outages. | Not begun |
+| 3 | Fewer cores, ending with the full size | Not begun |
+| 4 | The bugs of that faster system, and the last checks | Not begun |
+
+All testers and reviewers were models, and the classes are model-labelled. Class 1 loses or exposes data or answers wrongly, class 2 is a crash or an outage, and class 3 breaks another promise.
+
+## Start the next part here
+
+[The known issues](../docs/known-issues.md) list every open bug, worst first. Class 1 comes before the rest of this list.
+
+1. **Test erasure and recovery again.** Each tester of those fixes found more, and the [leads](#leads-that-nobody-has-run-down) below are untried.
+2. **The nearly full cluster** has had only its two small fixes, and those only on one machine. A server's return has no test, and its cause is unknown.
+3. **Nothing has timed the fixes together.** `drill wave` and `drill failover` have not run beside a753aa65. The change to leases may cost most, since a phone with a fast clock now needs the leader.
+4. **Fresh seeds are short of their goals.** The erasures have had 340, the recoveries 810 and the backups 200, against 1,000 each. The search for dishonest logs has had about 7,500, against 100,000. Most ran before the last fixes.
+
+No run on separate machines was made in this part.
+
+## The bugs that 0.7.0 was known to have
+
+| Class | Cases | State |
+| --- | --- | --- |
+| 1 | public/01 | [Fixed](bugs/a-late-mount-damaged-every-replica.md) |
+| 1 | suspects/01 | [Fixed](bugs/thawed-voters-outvoted-the-phones-clock.md) |
+| 1 | suspects/02 | [Fixed](bugs/a-reseed-forgot-a-removed-server.md) |
+| 1 | suspects/04 | [Fixed](bugs/a-replaced-replica-ran-on-unseen.md) |
+| 1 | suspects/13 | [Fixed](bugs/a-repair-discarded-the-last-sound-copy.md) |
+| 1 | restore/14 | [Fixed](bugs/a-leaked-certificate-outlived-its-authority.md) |
+| 1 | restore/02, 07, 08, 18 | [Fixed](bugs/an-erasures-reach-depended-on-its-timing.md) |
+| 1 | restore/11 | [Fixed](bugs/publishing-revived-a-key-whose-erasure-the-log-lacked.md) |
+| 1 | restore/01, 05, 06, 09 | [Fixed](bugs/a-recovery-left-a-thiefs-erasures.md) |
+| 1 | suspects/03 | [Fixed](bugs/a-recovery-trusted-witnesses-that-knew-nothing.md) |
+| 1 | restore/17 | [Fixed](bugs/a-recovery-counted-the-wrong-witnesses.md) |
+| 1 | restore/10 | [Fixed](bugs/erased-values-stayed-in-a-backup-while-no-log-signed.md) |
+| 1, 3 | restore/12, 15 | [Fixed](bugs/a-sealed-log-left-with-no-record.md), unless an operator still runs 0.7.0 |
+| 1 | restore/13 | [Fixed](bugs/history-called-an-unstamped-row-a-devices.md) |
+| 1 | handset/01 | [Fixed](bugs/a-row-republished-a-key-that-a-phone-revoked.md), where a copy shows the revocation |
+| 1 | handset/02, 05 | [Fixed](bugs/a-phone-distrusted-bytes-and-not-the-label.md) |
+| 1 | handset/03 | [Fixed](bugs/a-failed-expect-stayed-armed.md) |
+| 1, 3 | handset/04, 07 | [Fixed](bugs/a-withheld-version-settled-checks.md) |
+| 1 | suspects/12 | [Fixed](bugs/too-large-hid-a-saved-update.md) |
+| 2 | comeback/01 | [Fixed](bugs/passed-on-lookups-starved-the-refill.md) on one machine |
+| 3 | comeback/02 | [Fixed](bugs/an-outage-left-edges-with-shallow-tops.md) on one machine |
+| 2, 3 | cells/01 to 04; fringe/01, 02; handset/06, 08; large/01 to 05; life/01 to 03 and 05 to 07; public/02, 03, 05, 06; restore/03, 04, 16; signers/01, 04; suspects/07 to 09 | Fixed. Each has a file in [bugs/](bugs/) that names its case. |
+| 2 | suspects/05 | **Open.** [Its file](bugs/restarted-voters-leave-accounts-frozen.md) has the design to build. |
+| 2, 3 | signers/02, 03, 05, 06, 07; suspects/10, 11; life/04; trace/01; limits/01; a lost server; a backlog; many edges' windows | **Open,** each with an expected failure |
+| 2 | A lookup server's return | **Open,** with no test |
+| | Two false alarms | **Open.** [No client can tell them from a lie](two-false-alarms-that-stay.md). |
+| | The flaky test | [Fixed](bugs/a-tests-flag-raced-with-the-clients-task.md) |
+
+## What testers found in this part
+
+| Tester of | Finds | Of class 1 | Still open |
+| --- | --- | --- | --- |
+| The core, with a record checked against the promises | 5 | 0 | Three, which slow links or a distant cell cause |
+| Clients and connectors | 9 | 7 | None |
+| The operator's tools | 9 | 4 | None |
+| The fixes to leases and disks | 5 | 2 | None |
+| The fixes to erasure and recovery | 7 | 7 | None |
+| The fixes to phones | 8 | 5 | None, but the outbox's relay now needs a grant |
+| The fixes to backups, `init` and edges | 8 | 1 | The memory of a recovery from a theft |
+
+The first three worked for 36 to 55 minutes each. Two of their finds were one bug.
+
+**Testers found more around the fixes than in all the rest:** 28 bugs, against 23. Some were new, such as a repeat that destroyed the key it was told to spare.
+Most were the same mistake on a path that the fix had not reached: a label that signs up in a move, a second recovery, a demoted cell. A case that passes shows little about its kind.
+
+**Forty seeds were too few to land on.** `TestBackupSeeds` passed those, and [failed one in 25](one-extent-for-an-erasure.md#seeds-that-failed-for-their-operator) of CI's 300. CI prints nothing of that job until it ends, so read its log while it runs.
+
+## Promises that are weaker, and other costs
+
+Each bug's file has its own cost, and [the changelog](../CHANGELOG.md) the steps that users must take. These matter most:
+
+- A phone whose clock is a lease fast needs the leader for every lookup. So does every phone, once the log has signed nothing for a lease.
+- A contact that saw a recovery's loss must check that label once, even after an honest repair. Once a sound value has been seen, the revived one is not flagged if it is written again, as it was in 0.7.0.
+- A flooded phone now keeps 24 MiB of a label's changes. Its app peaked at 261 MiB in large/02.
+- `publisher/` holds the key to the record of erasures, so its thief can read their references.
+- The repeat of an erasure that no node heard may need `--including-later`. `recover` asks more questions.
+- The longest seal of a log with a signer takes two hours, where it took ten minutes.
+- `init` removes no replica while its log is down.
+
+## Tests that changed
+
+[The eased tests](restoring-the-eased-tests-of-0.7.0.md) are restored, but for what that entry lists. These others changed with a fix, and a model that had not written the change read each:
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| The client's tests of revived keys, and the search for dishonest logs | They demand the distrust of a label | As strict or stricter |
+| The seeds of erasures, recoveries and backups | More faults. After an undated attempt, the operator may use a new reference. | Stricter, but for that |
+| Stories in which only a clock dated an erasure (c51e8fd5) | They expect a question | Slightly weaker |
+| The case public/01 | An adapted copy | Stricter |
+| The case life/03 | An adapted copy adds `--log` | As strict |
+
+## Leads that nobody has run down
+
+- After `recover --stolen`, step 7 with later copies refuses, and advises keeping what they add. That is the thief's writes.
+- The outbox's statement for stale accounts may wait behind a long transaction, or deadlock with one.
+- A panic in an app's `Tokens` or `Archive` now happens on a task of its own, where the caller cannot recover it.
+- Nobody has flooded the JavaScript and mobile wrappers. The Swift example has never been compiled.
+- With two voters, one dead, and restarted sequencers, `init` once refused to remove the dead cell. Starting that cell empty cured it.
+- `status` calls a log that went by `--lost` retired. Answers from its seeds keep an edge ready, and an edge matches logs by name alone.
+- Two runs of the checker of promises across a roll failed its rules on backups and erasures. Its tester put that down to the checker's assuming 0.6.1, which nobody confirmed.
