@@ -147,8 +147,8 @@ func (l *leader) paddingPause() time.Duration {
 	return signedPaddingInterval << l.doublings()
 }
 
-func (l *leader) doublings() time.Duration {
-	return (max(l.slowUntil-l.env.Host.Uptime(), 0) + doublingLife - 1) / doublingLife
+func (l *leader) doublings() int {
+	return int((max(l.slowUntil-l.env.Host.Uptime(), 0) + doublingLife - 1) / doublingLife)
 }
 
 // withPadding adds to the end of an epoch the padding that its reservation is to cover.

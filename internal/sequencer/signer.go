@@ -134,7 +134,7 @@ func (l *leader) decideAndSign(ctx context.Context, now *view, roots *state.Root
 		return l.config.VerifyHead(head.Signed())
 	})
 	if err != nil && !l.signerFails && uint64(head.Size()) < l.padTo.Load() {
-		l.slowUntil = l.env.Host.Uptime() + min(l.doublings()+1, mostDoublings)*doublingLife
+		l.slowUntil = l.env.Host.Uptime() + time.Duration(min(l.doublings()+1, mostDoublings))*doublingLife
 	}
 	if l.signerFails = err != nil; l.signerFails {
 		return errors.Join(err, host.Sleep(ctx, l.env.Host, signRetryPause))

@@ -16,3 +16,4 @@ Found by the tester of signers, a model, as signers/04.
 
 **What the first fix got wrong.** Nothing undid a halving, and its tester, a model, slowed a seal to one head a second with four short restarts of the signer. One halving now lapses every ten minutes.
 So a quota that is too low is tripped about that often, where before it was tripped at most four times. `TestPaddingRegainsItsPaceAfterTheSignerHasFailed` shows the return.
+The tester's script asks for the full pace within 30 s, and so still fails. We kept ten minutes, since each return to full pace can trip a quota that stops both logs.
