@@ -19,3 +19,6 @@ The first fix also kept in memory alone that a peer had found the process. A tes
 
 **Tests.** `TestAReplicaWithNoVoteStopsOnceItIsReplacedElsewhere`, `TestPeersWithOldFilesStopNoReplacement`, `TestAReplicaThatWasDeadWhenItsNameMovedStopsOnceItBoots` and `TestASealedLogsReplicaStopsOnceItsCloneHasItsAddress` fail without the fix.
 The last had been replaced by a weaker test, and is back as it was. [The seeds and cases](../leases-after-the-fixes.md) are listed together.
+
+**What the record on disk broke.** It does not say which peers found the disk. So a second tester, a model, had a healthy replacement stop itself at a restart, on the word of one peer with an old name server while the other was down.
+Most of the peers must now answer, as `TestOnePeerAloneStopsNoReplacementThatRestarts` shows. A replaced machine that boots while most of its peers are silent runs on until they answer. Recording the finders would end that.

@@ -82,3 +82,21 @@ func TestAReplicaThatWasDeadWhenItsNameMovedStopsOnceItBoots(t *testing.T) {
 		}
 	}
 }
+
+// A peer whose name server is behind finds the earlier process, while the peers that know better are silent.
+func TestOnePeerAloneStopsNoReplacementThatRestarts(t *testing.T) {
+	c := start(t, 1, shape{logs: 1, sequencers: 3, followers: 1, cells: []int{1, 1, 1}, bits: 1})
+	c.accounts(3)
+	follower := c.Machine("old-d-1")
+	c.Sleep(15 * time.Second) // by when its disk says that it was found
+	c.scrap(c.machinesCalled([]string{"old-b-1", "old-c-1"}))
+	follower.OnExit = nil
+	follower.Kill()
+	other := follower.Clone()
+	other.Disk.Wipe()
+	follower.OnExit = func(err error) { c.fail("it has stopped: %v", err) }
+	other.Restart()
+	c.Sleep(time.Second)
+	follower.Restart()
+	c.Sleep(30 * time.Second)
+}

@@ -2,6 +2,7 @@ package incarnation
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"keyferry.example/keyferry/internal/host"
@@ -59,7 +60,9 @@ func (r *Roster) Lookout(ctx context.Context, peers func() []string) error {
 			_ = r.Sync(ctx) // the next round tries again
 		}
 		// If no peer has found this process, an earlier one may have been found with this disk. A replacement starts with an empty disk.
-		onlyEarlier := len(foundBy) == 0 && !r.Stamp().Known[r.env.Self.Name].Legacy()
+		// The disk does not say which peers found it, and one that never did may have an old name server. So most must answer.
+		answers := len(slices.DeleteFunc(slices.Clone(holders), func(h *holder) bool { return h == nil }))
+		onlyEarlier := len(foundBy) == 0 && 2*answers > len(holders) && !r.Stamp().Known[r.env.Self.Name].Legacy()
 		for i, h := range holders {
 			if err == nil && h != nil && h.Process != r.process && h.replaces(own, foundBy[names[i]] || onlyEarlier) {
 				return ErrSuperseded
