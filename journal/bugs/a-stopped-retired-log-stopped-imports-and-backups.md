@@ -16,3 +16,4 @@ We did not let the copy lapse there: the runbook may still have the operator sta
 **What the fix broke.** Its tester, a model, found that `backup check` then failed a sound backup, if the kept copy was from before the seal. The rehearsal named that copy's head as the log's end. It now names none for a log whose archive the backup has. The same script covers that.
 
 The same tester found the same failure between a recovery and its last step. A backup now passes over a silent log that a recorded notice has left, too: `TestTheLogThatTookOverIsSavedBesideTheOneThatDied`.
+That broke `backup check` in the same way as before, since we had mended the check for archives alone. The rehearsal's heads now bind only the logs that it reads: `TestABackupBesideARecoveredLogPassesItsCheck`.

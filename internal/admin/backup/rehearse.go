@@ -130,7 +130,7 @@ func (r *Reader) planRecovery(ctx context.Context, throwaway, live *deploy.Folde
 	logs, op := throwaway.Layout().Logs, operator.Operator{Host: host.OS{}, Net: throwaway.Net(), Layout: throwaway.Layout}
 	return &recovery.Recovery{
 		Operator: op, Target: logs[len(logs)-1], Copies: copies, Heads: r.openHeads(ctx, live.Layout(), shipped.Ends()), Shipped: shipped.Notice, Earlier: shipped.Earlier,
-		Lost: addedSince(live.Layout(), copies), Unwitnessed: true, ErasureLog: throwaway.ErasureLogOf(live, op), Erasures: []string{recovery.AllErasures}, KeepUntraced: true,
+		Lost: addedSince(live.Layout(), copies), Unwitnessed: true, ErasureLog: throwaway.ErasureLogOf(live, op), Erasures: []string{recovery.AllErasures}, KeepUntraced: true, SpareHeads: true,
 		// The key only names a sealed log's erasures for its replicas, and the rehearsal has none. So it needs no secrets/.
 		Placement: func(string) (epoch.PlacementKey, error) { return deploy.LogKeys{}.PlacementKey(), nil },
 		State:     host.Dir(filepath.Join(throwaway.Dir, deploy.RecoveryDir)), Archive: filepath.Join(throwaway.Dir, deploy.ArchiveDir), Progress: r.progress,

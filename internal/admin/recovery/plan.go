@@ -244,7 +244,7 @@ func (r *Recovery) checkChoices(notice *chain.Notice, read func(log string) bool
 		}
 	}
 	for name, head := range r.Heads {
-		if end, _ := endOf(name); !head.matches(end) {
+		if end, _ := endOf(name); !head.matches(end) && (read(name) || !r.SpareHeads) {
 			return closed(name)
 		}
 	}

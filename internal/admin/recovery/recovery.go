@@ -57,6 +57,8 @@ type Recovery struct {
 	Placement  func(log string) (epoch.PlacementKey, error) // asked only for a sealed log with erasures
 	// KeepUntraced is the part of Revive that keeps a moved value whose age no log shows. No log has erased such a value.
 	KeepUntraced bool
+	// SpareHeads lets Heads name a log that is not read, as a rehearsal does before it knows which are.
+	SpareHeads bool
 	// Accepted is the digest, from an earlier refusal, of the accounts that the operator leaves erased with no erasure to account for it.
 	Accepted string
 
