@@ -84,7 +84,7 @@ func (r *Registrar) level(b *batcher, h *history, e *entry) error {
 	}
 	first := b.marks == nil
 	b.last, b.marks = nil, r.logs.seriesAfterSeal("statements-1", h.log, []byte(e.Cohort.Name))
-	if first && h.receipt != nil && e.open.finished() { // in a later era, the receipt may have been drafted from this disk alone
+	if first && h.receipt != nil && e.open.finished() && !r.outlivesALaterLog(h.log.Name) { // or the receipt may have been drafted from this disk alone
 		b.era = era
 		return nil
 	}
@@ -98,6 +98,17 @@ func (r *Registrar) level(b *batcher, h *history, e *entry) error {
 	}
 	b.era = era
 	return nil
+}
+
+// outlivesALaterLog reports whether a log still has replicas while a later one has none. Only a recovery brings that about.
+func (r *Registrar) outlivesALaterLog(name string) bool {
+	cluster := r.env.Layout()
+	for log := cluster.Successor(name); log != nil; log = cluster.Successor(log.Name) {
+		if len(log.Cells) == 0 {
+			return len(cluster.Log(name).Cells) > 0
+		}
+	}
+	return false
 }
 
 func (b *batcher) period() time.Duration {

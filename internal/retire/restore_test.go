@@ -219,6 +219,13 @@ func (c *cluster) fillWithoutRecords() {
 }
 
 func TestAReceiptBeforeTheDeadLogLeavesKeepsNoStatementOutOfTheLogs(t *testing.T) {
+	t.Run("running", func(t *testing.T) { recordBeforeTheDeadLogLeaves(t, func(*cluster) {}) })
+	t.Run("restarted", func(t *testing.T) {
+		recordBeforeTheDeadLogLeaves(t, func(c *cluster) { c.restore(c.machine.Disk.Snapshot()) })
+	})
+}
+
+func recordBeforeTheDeadLogLeaves(t *testing.T, then func(*cluster)) {
 	c := newCluster(t, 5, "old", "new", "third")
 	c.must(c.enrol("phones", 3))
 	c.seal("old")
@@ -228,6 +235,7 @@ func TestAReceiptBeforeTheDeadLogLeavesKeepsNoStatementOutOfTheLogs(t *testing.T
 	_, err := c.Record(c.ctx, "old", t.TempDir())
 	c.must(err)
 	c.world.Layout.Log("new").Cells = nil
+	then(c)
 	c.progress("phones")
 	c.restore(nil)
 	roll, err := protocol.Cohorts.Call(c.ctx, c.Net, "registrar", new(c.logs["old"].Config.Hash()), time.Minute)

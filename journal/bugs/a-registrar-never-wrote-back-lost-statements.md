@@ -14,3 +14,6 @@ Found by a tester of 0.7.0, a model, as fringe/02.
 
 **Another way.** The tester of this fix, a model, recorded the receipt before the dead log left the cluster file. The registrar then passed over the finished cohort, so its statements stayed on one disk.
 It now does that only as it starts. `TestAReceiptBeforeTheDeadLogLeavesKeepsNoStatementOutOfTheLogs` fails without that. A registrar that is down while the dead log leaves still passes over such a cohort.
+
+A later tester, a model, stopped the registrar for that step. Only its memory said that a log had left, so it again wrote nothing back. It now goes by the cluster file, in which a later log has gone before the sealed one.
+Until the sealed log leaves too, each start reads the finished cohorts' statements again.
