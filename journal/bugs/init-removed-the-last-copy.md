@@ -31,3 +31,7 @@ A voter that becomes a follower now counts as removed, and the voters that stay 
 
 **Lookup cells.** One revision could replace every replica of them, and phones were then sent only to machines with no data. `init` refuses that while any of the old ones runs.
 We did not ask for a holder of each partition, as for lookup servers, since that would forbid shrinking a log's only lookup cell, which serves through the change. The test is `TestNoRevisionLeavesPhonesOnlyNewLookupCells`.
+
+**Open.** A voter that is demoted keeps its earned vote for as long as its process lives. A later tester, a model, promoted two such cells again once they were stale, and `init` believed them.
+`TestFormerVotersThatAreGivenVotesDoNotSayWhereTheLogEnds` is an expected failure. Clearing the vote at a demotion is not enough, since a replica that was paused may never see that revision. The vote should name the revision from which it has been held.
+The check of a rollback and the fence trust the same flag, and nobody has tried them with it.

@@ -10,6 +10,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/operator"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -129,8 +130,22 @@ func TestNoRevisionLeavesPhonesOnlyNewLookupCells(t *testing.T) {
 
 // The followers run on while the log stops, so they cannot tell how far its only voter came.
 func TestFollowersThatAreGivenVotesDoNotSayWhereTheLogEnds(t *testing.T) {
-	r := up(t, local.Shape{Cells: 1, Followers: 2})
-	r.must(r.Stop(t.Context(), "old-seq-1", "old-a-1"))
+	up(t, local.Shape{Cells: 1, Followers: 2}).promoteBesideAStoppedVoter()
+}
+
+func TestFormerVotersThatAreGivenVotesDoNotSayWhereTheLogEnds(t *testing.T) {
+	knownbug.Expect(t, "init gave <nil>")
+	r := up(t, local.Shape{Cells: 3})
+	for i, voter := range []string{"old-c-1", "old-b-1"} {
+		r.must(r.Change(func(s *deploy.Spec) { s.Logs[0].Cells[2-i].Upstream = "a" }))
+		must(r.Reload())
+		r.eventually("it is listed as a follower", func() bool { u, err := r.vitals(voter); return err == nil && u.Revision == r.Revision() })
+	}
+	r.promoteBesideAStoppedVoter()
+}
+
+func (r *rig) promoteBesideAStoppedVoter() {
+	r.must(r.Stop(r.Context(), "old-seq-1", "old-a-1"))
 	for i, follower := range []string{"old-b-1", "old-c-1"} {
 		r.must(r.Change(func(s *deploy.Spec) { s.Logs[0].Cells[1+i].Upstream = "" }))
 		must(r.Reload())
