@@ -7,7 +7,6 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
-	"keyferry.example/keyferry/internal/transport/incarnation"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
@@ -40,11 +39,11 @@ func (f *Follower) mayElect(ctx context.Context, resignation *protocol.Resignati
 	return 2*int(answers.Load()) > len(sequencers)
 }
 
-// resignAtEnd resigns once the server is stopped or superseded, even if its disk hangs. One that has failed does not.
-// Its supervisor starts it again and again, and each resignation would release any replacement that runs under its name.
+// resignAtEnd resigns once the server is stopped, even if its disk hangs. One that has failed or is superseded does not.
+// It may have been the last to enrol, so its resignation would release any replacement that runs under its name.
 func (f *Follower) resignAtEnd(ctx context.Context) error {
 	_ = f.env.Host.Wait(ctx, nil, host.Forever) // only ctx ends this
-	if cause := context.Cause(ctx); errors.Is(cause, context.Canceled) || errors.Is(cause, incarnation.ErrSuperseded) {
+	if errors.Is(context.Cause(ctx), context.Canceled) {
 		f.Leave(context.WithoutCancel(ctx))
 	}
 	return nil

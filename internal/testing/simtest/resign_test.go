@@ -125,12 +125,25 @@ func replaceDeadFollower(t *testing.T) (c *cluster, dead *sim.Machine, stop func
 	return c, dead, stop
 }
 
-func TestASupersededFollowerLetsItsReplacementResign(t *testing.T) {
+func TestASupersededFollowerDoesNotReleaseItsReplacement(t *testing.T) {
+	c, dead, _ := replaceDeadFollower(t)
+	// The replacement keeps its lease and answers its peers, but cannot renew, which would enrol it again.
+	c.Net.Intercept = func(m sim.Message) bool { return m.From == dead || m.From.Name != dead.Name || m.Answer }
+	dead.Restart()
+	c.eventually(15*time.Second, "it is superseded", func() bool { return !dead.Up() })
+	c.must(c.operator.Start(ctx, "old", operator.Pace{}))
+	if c.awaitStandstill(); !slices.Equal(c.heldUpBy(), []string{dead.Name}) {
+		t.Errorf("the move waits for %v, not for the replacement", c.heldUpBy())
+	}
+}
+
+func TestASupersededFollowersReplacementCanBeDeclaredOff(t *testing.T) {
 	c, dead, stop := replaceDeadFollower(t)
 	dead.Restart()
 	c.eventually(15*time.Second, "it is superseded", func() bool { return !dead.Up() })
 	c.Sleep(5 * time.Second)
 	stop()
+	c.declareOff(dead.Name)
 	c.expectAnUnhinderedMove()
 }
 
