@@ -110,7 +110,7 @@ func (t *Log) send(ctx context.Context, labels [][]byte, e *Entry) (operator.Era
 }
 
 // watchRivals returns the operator.Extent.CheckAlone of the attempt with some ID. An attempt completes only once the keepers have
-// its outcome, so it is enough to follow their records from where Begin stopped.
+// its outcome, so it is enough to follow their records from where Begin stopped. A fill that had the attempt, or its withdrawal, ends it too.
 func (t *Log) watchRivals(id string) (_ func(context.Context, [][]byte) error, err error) {
 	keepers := t.stream
 	if keepers == nil {
@@ -118,10 +118,13 @@ func (t *Log) watchRivals(id string) (_ func(context.Context, [][]byte) error, e
 			return nil, err
 		}
 	}
-	rivals := indexRecords(nil)
+	rivals, settled := indexRecords(nil), false
 	keepers.visit = func(record *erasureLogRecord) {
 		if record.Entry != nil && record.Entry.ID != id {
 			rivals.add(sourced{erasureLogRecord: record})
+		}
+		if b := record.Basis; record.Withdrawn == id || b != nil && (slices.Contains(b.Erasures, id) || slices.Contains(b.Withdrawn, id)) {
+			settled = true
 		}
 	}
 	return func(ctx context.Context, labels [][]byte) error {
@@ -131,6 +134,9 @@ func (t *Log) watchRivals(id string) (_ func(context.Context, [][]byte) error, e
 		}
 		keepers.mu.Lock()
 		defer keepers.mu.Unlock()
+		if settled {
+			return api.Errorf(api.Unfinished, "this erasure has been withdrawn or applied by a recovery since it began, so a label's value may be its next holder's")
+		}
 		for _, label := range labels {
 			if others := rivals.mentions(label); len(others) > 0 {
 				return api.Errorf(api.Unfinished, "erasure %s has named one of the labels since this one began, so that label's value may be its next holder's", others[0].ID)

@@ -211,7 +211,7 @@ func (x *Index) late(mentions []mention, fills []recovery.Basis, repeats recover
 				return (m.Complete || repeats == recovery.AnyRepeat) && x.repeats(m.Entry, e.Entry, fills[i:])
 			}
 			if !had && x.withdrawn[e.ID] == stillWanted && e.precedes(fill) && !slices.ContainsFunc(mentions, repeated) {
-				late = append(late, e.asLate(fill, x.isRedundant(e, mentions) || e.isRepeat()))
+				late = append(late, e.asLate(fill, x.isRedundant(e, mentions) || e.isRepeat() && !e.Complete))
 			}
 		}
 	}
@@ -226,7 +226,11 @@ func (e mention) asLate(fill recovery.Basis, redundant bool) recovery.LateErasur
 		}
 		return began(log)
 	}
-	return recovery.LateErasure{ID: e.ID, Fill: fill.Log, Began: began(fill.Log), Reach: reach, Redundant: redundant}
+	late := recovery.LateErasure{ID: e.ID, Fill: fill.Log, Reach: reach, Redundant: redundant}
+	if !e.isRepeat() { // a repeat's own start bounds nothing
+		late.Began = began(fill.Log)
+	}
+	return late
 }
 
 // precedes reports whether an erasure was meant for a log that a fill abandoned, and did not reach the fill's copies.

@@ -97,3 +97,51 @@ func TestARepeatDuringAFillGivesTheNextNoValueToDestroy(t *testing.T) {
 	r.publish("new")
 	r.expect("alice", "later")
 }
+
+// The recovery lacks both the failed attempt and its retry, which completed. So the fill's copy is the erased value.
+func TestARepeatSparesNoCopyThatARetriedErasureCovers(t *testing.T) {
+	r, q := startRescue(t, 1), request{label: "alice", reference: "ticket"}
+	r.set("alice", "personal")
+	before, colleague, o := r.backUp("old"), r.colleague(), r.operator
+	o.Net = unsharing{o.Net}
+	if _, err := q.attempt(o, colleague, func() { r.Machine("old-a-1").Kill() }); err == nil {
+		t.Fatal("the first attempt completed")
+	}
+	r.revive(r.Machine("old-a-1"))
+	r.Sleep(20 * time.Second)
+	r.need(second(q.attempt(o, colleague, func() {})))
+	r.stop("old")
+	r.recover(trusting(r.job("new", before), before))
+	r.gatherErasureLog(colleague)
+	_ = r.eraseSparing(func() {}) // none completes while a dead log is in the cluster
+	r.expect("alice", "erased")
+}
+
+// The only attempt stalls at its first write, until its erasure has been settled without it and the label has a new value.
+func TestAStalledErasureDestroysNothingOnceItIsAppliedOrWithdrawn(t *testing.T) {
+	for name, settle := range map[string]func(r *rescue, id string){
+		"applied":   func(r *rescue, id string) { r.recover(wanting(r.job("new", r.kill("old")), id)) },
+		"withdrawn": func(r *rescue, id string) { r.withdraw(id); r.moveAll("old") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, stalled := startRescue(t, 1), false
+			r.set("alice", "personal")
+			o := r.operator
+			o.Layout = layoutOf(r.Layout)
+			o.Net = watched{o.Net, func(string, *protocol.Puts) error {
+				if !stalled {
+					stalled = true
+					erasureLog := r.folder.ErasureLog(r.operator)
+					r.need(second(erasureLog.Browse(ctx)))
+					settle(r, erasureLog.IDs()[0])
+					r.set("alice", "later")
+				}
+				return nil
+			}}
+			if _, err := (request{label: "alice", reference: "ticket"}).attempt(o, r.folder, func() {}); err == nil {
+				t.Error("the stalled attempt hides that the label has a value")
+			}
+			r.expect("alice", "later")
+		})
+	}
+}
