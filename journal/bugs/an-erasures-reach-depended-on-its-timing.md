@@ -42,3 +42,16 @@ A tester, a model, broke it in three ways on real processes. Each test failed be
 The same tester then showed that a repeat which failed after a fill made the next repeat destroy the key that both were to spare. Our change that spares a fill's copy had made that reachable.
 The failed repeat counted as an erasure that the fill lacked, with a start after every copy. But a repeat has no extent of its own, so the plan now passes over it, and its record says for good that it is one.
 `TestAFailedRepeatGivesTheNextNoValueToDestroy` and `TestARepeatDuringAFillGivesTheNextNoValueToDestroy` failed before their fixes.
+
+## A third look
+
+A tester of the fixes, a model, showed three more on real processes, and proposed the two fixes below. Each test failed before its fix.
+
+- **A regression of the last fix.** If a recovery lacked both a failed attempt and its completed retry, the plan passed over both: one for its retry, and the other as a repeat.
+  So `--sparing-later` kept the erased key, and exited with 0. A completed repeat now keeps its reach, and no repeat's start counts. The test is `TestARepeatSparesNoCopyThatARetriedErasureCovers`.
+- **A first attempt that stalled across a recovery which applied it** destroyed the next holder's key, as in 0.7.0. The second look took only other attempts for rivals. It now also stops at a fill that had
+  this attempt, and at its withdrawal. That only adds refusals. The test is `TestAStalledErasureDestroysNothingOnceItIsAppliedOrWithdrawn`.
+- **Still open:** withdrawing a thief's erasure drops the operator's own killed one, which took its extent from the thief's. `TestARecoveryAsksAboutAKilledErasureThatFollowedAThiefs` is expected to fail.
+  That recovery's refusal also named each label twice, which we mended with no test.
+
+`TestAnErasureKeepsAValueThatIsSavedAfterItsMarkAndMoves` now shows the open bug of a value that moves while the command runs, which we had found only by reading.

@@ -200,7 +200,7 @@ func (r *Recovery) checkAsked(_ context.Context, p *plan) error {
 		problems = append(problems, fmt.Sprintf("erasure %s did not complete, was withdrawn from another folder or may be a thief's, and the recovery would destroy values that it named. "+
 			"To erase them, say --erasure %[1]s. To keep them, run 'keyferry erasures --withdraw %[1]s'", id))
 		if labels := undated[id]; len(labels) > 0 {
-			problems = append(problems, fmt.Sprintf("Only its operator's clock says that the values of %q were saved before it, so first ask the account service whether they are in use", slices.Sorted(slices.Values(labels))))
+			problems = append(problems, fmt.Sprintf("Only its operator's clock says that the values of %q were saved before it, so first ask the account service whether they are in use", slices.Compact(slices.Sorted(slices.Values(labels)))))
 		}
 	}
 	return api.Errorf(api.Invalid, "%s", strings.Join(problems, "\n"))
