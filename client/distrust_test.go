@@ -9,6 +9,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 )
 
 // refusedLookup requires that Lookup withholds a value of Alice's, and returns the answer that is in its error.
@@ -216,6 +217,17 @@ func TestAValueIsNoLongerSoundOnceItsExpectationIsWithdrawn(t *testing.T) {
 		p.await("a stolen key")
 		check(t, p.Unexpect(ctx, []byte("alice"), []byte("a stolen key")))
 		p.restart()
+		p.refusedLookup("a stolen key")
+	})
+}
+
+func TestUnexpectBringsTheFlagBackThoughTheLabelWasReadMeanwhile(t *testing.T) {
+	knownbug.Expect(t, `got "a stolen key" and <nil>, want "a stolen key" inside a RevertedError`)
+	run(t, func(t *testing.T, d *directory) {
+		p := d.distrusting(loseARevocation)
+		p.await("a stolen key")
+		_, _ = p.Client.Lookup(ctx, []byte("alice")) // it may be flagged or not while the value is expected
+		check(t, p.Unexpect(ctx, []byte("alice"), []byte("a stolen key")))
 		p.refusedLookup("a stolen key")
 	})
 }

@@ -35,6 +35,6 @@ acknowledged. They now require the flag, and then end it by a check or a save: `
   `TestAnOwnersCheckOutlastsItsFirstReadingOfTheCopy` failed before.
 
 **Still open,** found by a tester of the fixes, a model. If an app expects the revived value itself and then reads the label, the distrust ends,
-and `Unexpect` does not bring it back.
+and `Unexpect` does not bring it back. `TestUnexpectBringsTheFlagBackThoughTheLabelWasReadMeanwhile` shows that, and is expected to fail.
 
 **Cost.** Each contact that saw a loss must check that label once, even after an honest repair.

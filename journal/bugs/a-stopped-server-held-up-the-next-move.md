@@ -29,7 +29,7 @@ A phone whose clock had stopped too then got a revoked key. We had thought that 
 A superseded process now does not resign. It has proof that another process has run under its name, and cannot know that the other holds no lease.
 To leave out a resignation only keeps a name enrolled, and that can only make a move wait. So the change cannot let the fence pass any server.
 
-The price is that the second fault above is open again, at class 3: the move waits until the operator declares the server off.
+The price is that the second fault above is [open again](../../docs/known-issues.md), at class 3: the move waits until the operator declares the server off.
 A sound cure must record that a name has two processes, which changes the sequencers' state. By reading, an earlier machine that enrols and is then stopped by a signal,
 before it hears that it is superseded, still releases the name until its replacement next renews.
 
@@ -37,4 +37,4 @@ before it hears that it is superseded, still releases the name until its replace
 
 **Tests.** These fail without their fixes: `TestAServerResignsHoweverItIsStopped`, `TestARenewalThatWaitedInAPausedUpstreamEnrolsNoServerThatHasResigned`, `TestAResignationWaitsOutAnElection`,
 `TestASupersededFollowerDoesNotReleaseItsReplacement` and `TestAnEarlierMachinesResignationsCostItsReplacementNoLease`.
-The tester's script for the class 1 fault passes on real processes, as does its control. [The seeds and cases](../leases-after-the-fixes.md) are listed together.
+`TestASupersededFollowerLetsItsReplacementResign` is expected to fail. The tester's script for the class 1 fault passes on real processes, as does its control. [The seeds and cases](../leases-after-the-fixes.md) are listed together.

@@ -10,6 +10,7 @@ import (
 	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
@@ -137,13 +138,13 @@ func TestASupersededFollowerDoesNotReleaseItsReplacement(t *testing.T) {
 	}
 }
 
-func TestASupersededFollowersReplacementCanBeDeclaredOff(t *testing.T) {
+func TestASupersededFollowerLetsItsReplacementResign(t *testing.T) {
+	knownbug.Expect(t, "the move waits for [old-d-1]")
 	c, dead, stop := replaceDeadFollower(t)
 	dead.Restart()
 	c.eventually(15*time.Second, "it is superseded", func() bool { return !dead.Up() })
 	c.Sleep(5 * time.Second)
 	stop()
-	c.declareOff(dead.Name)
 	c.expectAnUnhinderedMove()
 }
 
