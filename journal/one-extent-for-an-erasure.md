@@ -69,6 +69,9 @@ The second function for coverage, the rule that dated an erasure by its end if i
 and with no new reference. So an old, complete erasure passed for a rival, and the failed attempt for that one's repeat. The command always reads the record first, and refuses such a request.
 The simulated operator now follows the command's steps. `Erase` still runs without `Begin` for the fleet and for other stories, which is a state that should go.
 
+We should have looked for that mistake elsewhere. Seed 212 of `TestRecoverySeeds` then served an erased value. Its operator had destroyed a later value with a plain attempt, which the command would have refused.
+The attempt was incomplete, so the record took it for a repeat of an older one, and it did not reach the copy in an abandoned log. That step now includes later values under a new reference, as an operator must.
+
 ## Seeds
 
 | Test | Fresh seeds | Result |

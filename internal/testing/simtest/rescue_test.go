@@ -43,7 +43,9 @@ type rescue struct {
 	earlier [][]byte
 
 	operatorSkew time.Duration
-	afterStep8   func(abandoned []string)
+	// reference, if set, makes an erasure a new request that includes later values. The command destroys those in no other way.
+	reference  string
+	afterStep8 func(abandoned []string)
 }
 
 var (
@@ -312,7 +314,9 @@ func (r *rescue) eraseFrom(folder *deploy.Folder, labels ...string) error {
 func (r *rescue) eraseOver(net rpc.Network, folder *deploy.Folder, labels ...string) (id string, _ error) {
 	o := r.operator
 	o.Host, o.Net = skewedHost{o.Host, r.operatorSkew}, net
-	entry, _, err := folder.ErasureLog(o).Erase(ctx, asBytes(labels), "", context.Cause)
+	erasureLog := folder.ErasureLog(o)
+	erasureLog.IncludingLater = r.reference != ""
+	entry, _, err := erasureLog.Erase(ctx, asBytes(labels), r.reference, context.Cause)
 	if entry == nil {
 		r.t.Fatal(err)
 	}

@@ -251,7 +251,9 @@ func (s *saga) eraseUnheard() {
 		sealed := func(l *layout.Log) bool { return m.From == s.replica(l.Name) }
 		return m.Method != protocol.ReadRecord.Name || m.Answer || !slices.ContainsFunc(s.standing(), sealed)
 	}
+	s.reference = fmt.Sprint("request at ", s.Elapsed())
 	s.attemptToErase(label)
+	s.reference = ""
 	s.noteErased(label)
 	s.noteMarked(label)
 	s.afterStep8 = func(abandoned []string) {
