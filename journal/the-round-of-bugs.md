@@ -15,10 +15,11 @@ All testers and reviewers were models, and the classes are model-labelled. Class
 
 [The known issues](../docs/known-issues.md) list every open bug, worst first. Class 1 comes before the rest of this list.
 
-1. **Test erasure and recovery again.** Each tester of those fixes found more, and the [leads](#leads-that-nobody-has-run-down) below are untried.
+1. **Six bugs that lose data or answer wrongly are open,** at the top of the known issues. They were met late, and **no fix has been tried for any.** Their files suggest one for most.
+   A few more of that class are known only by reading, and have no test. Each tester of the fixes found more, so test erasure, recovery and resignation again, and try the [leads](#leads-that-nobody-has-run-down).
 2. **The nearly full cluster** has had only its two small fixes, and those only on one machine. A server's return has no test, and its cause is unknown.
 3. **Nothing has timed the fixes together.** `drill wave` and `drill failover` have not run beside a753aa65. The change to leases may cost most, since a phone with a fast clock now needs the leader.
-4. **Fresh seeds are short of their goals.** The erasures have had 340, the recoveries 810 and the backups 200, against 1,000 each. The search for dishonest logs has had about 7,500, against 100,000. Most ran before the last fixes.
+4. **Fresh seeds are short of their goals.** The erasures have had 340, the recoveries 810 and the backups 200, of which two failed for their operator, against 1,000 each. The search for dishonest logs has had about 7,500, against 100,000. Most ran before the last fixes.
 
 No run on separate machines was made in this part.
 
@@ -61,14 +62,16 @@ No run on separate machines was made in this part.
 | The core, with a record checked against the promises | 5 | 0 | Three, which slow links or a distant cell cause |
 | Clients and connectors | 9 | 7 | None |
 | The operator's tools | 9 | 4 | None |
-| The fixes to leases and disks | 5 | 2 | None |
+| The fixes to leases and disks | 5 | 2 | A replaced follower's successor cannot resign. We undid that fix, which had released a server that held a lease. |
 | The fixes to erasure and recovery | 7 | 7 | None |
 | The fixes to phones | 8 | 5 | None, but the outbox's relay now needs a grant |
-| The fixes to backups, `init` and edges | 8 | 1 | The memory of a recovery from a theft |
+| The fixes to backups, `init` and edges | 8 | 1 | The memory of a recovery from a theft. A slowed seal now recovers, but only in tens of minutes. |
+| The second fixes to leases, backups and `init` | 5 | 2 | Former voters vouch for a log's end |
+| The second fixes to erasure and phones | 4 | 4 | A killed erasure after a thief's; `Unexpect` after a lookup |
 
-The first three worked for 36 to 55 minutes each. Two of their finds were one bug.
+The first three worked for 36 to 55 minutes each, and the last two for under 20. Two finds of the first three were one bug. The third fixes had only a few minutes of a new tester.
 
-**Testers found more around the fixes than in all the rest:** 28 bugs, against 23. Some were new, such as a repeat that destroyed the key it was told to spare.
+**Testers found more around the fixes than in all the rest:** 37 bugs, against 23. Some were new, such as a repeat that destroyed the key it was told to spare.
 Most were the same mistake on a path that the fix had not reached: a label that signs up in a move, a second recovery, a demoted cell. A case that passes shows little about its kind.
 
 **Forty seeds were too few to land on.** `TestBackupSeeds` passed those, and [failed one in 25](one-extent-for-an-erasure.md#seeds-that-failed-for-their-operator) of CI's 300. CI prints nothing of that job until it ends, so read its log while it runs.
@@ -93,12 +96,21 @@ Each bug's file has its own cost, and [the changelog](../CHANGELOG.md) the steps
 | --- | --- | --- |
 | The client's tests of revived keys, and the search for dishonest logs | They demand the distrust of a label | As strict or stricter |
 | The seeds of erasures, recoveries and backups | More faults. After an undated attempt, the operator may use a new reference. | Stricter, but for that |
-| Stories in which only a clock dated an erasure (c51e8fd5) | They expect a question | Slightly weaker |
+| Stories in which only a clock dated an erasure (c51e8fd5) | They expect a question | Slightly weaker, and since made strict again |
+| The operators of `TestBackupSeeds` and `TestRecoverySeeds` | They [erase as the command does](one-extent-for-an-erasure.md#seeds-that-failed-for-their-operator), and answer questions in order | Sound |
+| `TestAFastPhoneKeepsTheLease...` | Replaced, since it demanded the unsafe answer | Sound |
+| Stories of thefts and of lost witnesses | Their operators answer the new questions | As strict or stricter |
 | The case public/01 | An adapted copy | Stricter |
 | The case life/03 | An adapted copy adds `--log` | As strict |
 
+## Cases
+
+The cases of the fixed bugs above that need no idle machine passed together on 53cf70a1, life/03 as an adapted copy. That leaves out comeback, suspects/07 and suspects/08, which passed when each was fixed.
+Of 45 scripts of this part's fixed finds, 43 passed there. The slowed seal's fails, and one could not build its package without a network. The cases of earlier releases have run only in parts, each beside the fixes that touched it.
+
 ## Leads that nobody has run down
 
+- A host name that leads to both a replaced machine and its replacement may stop both. A replica that starts by copying asks no peer until it follows.
 - After `recover --stolen`, step 7 with later copies refuses, and advises keeping what they add. That is the thief's writes.
 - The outbox's statement for stale accounts may wait behind a long transaction, or deadlock with one.
 - A panic in an app's `Tokens` or `Archive` now happens on a task of its own, where the caller cannot recover it.
