@@ -15,7 +15,7 @@ All testers and reviewers were models, and the classes are model-labelled. Class
 
 [The known issues](../docs/known-issues.md) list every open bug, worst first. Class 1 comes before the rest of this list.
 
-1. **Six bugs that lose data or answer wrongly are open,** at the top of the known issues. They were met late, and **no fix has been tried for any.** Their files suggest one for most.
+1. **Seven bugs that lose data or answer wrongly are open,** at the top of the known issues. They were met late, and **no fix has been tried for any.** Their files suggest one for most.
    A few more of that class are known only by reading, and have no test. Each tester of the fixes found more, so test erasure, recovery and resignation again, and try the [leads](#leads-that-nobody-has-run-down).
 2. **The nearly full cluster** has had only its two small fixes, and those only on one machine. A server's return has no test, and its cause is unknown.
 3. **Nothing has timed the fixes together.** `drill wave` and `drill failover` have not run beside a753aa65. The change to leases may cost most, since a phone with a fast clock now needs the leader.
@@ -68,10 +68,11 @@ No run on separate machines was made in this part.
 | The fixes to backups, `init` and edges | 8 | 1 | The memory of a recovery from a theft. A slowed seal now recovers, but only in tens of minutes. |
 | The second fixes to leases, backups and `init` | 5 | 2 | Former voters vouch for a log's end |
 | The second fixes to erasure and phones | 4 | 4 | A killed erasure after a thief's; `Unexpect` after a lookup |
+| The third fixes | 1 | 1 | A stalled erasure that was withdrawn |
 
-The first three worked for 36 to 55 minutes each, and the last two for under 20. Two finds of the first three were one bug. The third fixes had only a few minutes of a new tester.
+The first three worked for 36 to 55 minutes each, and those of the second fixes for under 20. Two finds of the first three were one bug. The third fixes had only a few minutes of a new tester.
 
-**Testers found more around the fixes than in all the rest:** 37 bugs, against 23. Some were new, such as a repeat that destroyed the key it was told to spare.
+**Testers found more around the fixes than in all the rest:** 38 bugs, against 23. Some were new, such as a repeat that destroyed the key it was told to spare.
 Most were the same mistake on a path that the fix had not reached: a label that signs up in a move, a second recovery, a demoted cell. A case that passes shows little about its kind.
 
 **Forty seeds were too few to land on.** `TestBackupSeeds` passed those, and [failed one in 25](one-extent-for-an-erasure.md#seeds-that-failed-for-their-operator) of CI's 300. CI prints nothing of that job until it ends, so read its log while it runs.
@@ -97,7 +98,7 @@ Each bug's file has its own cost, and [the changelog](../CHANGELOG.md) the steps
 | The client's tests of revived keys, and the search for dishonest logs | They demand the distrust of a label | As strict or stricter |
 | The seeds of erasures, recoveries and backups | More faults. After an undated attempt, the operator may use a new reference. | Stricter, but for that |
 | Stories in which only a clock dated an erasure (c51e8fd5) | They expect a question | Slightly weaker, and since made strict again |
-| The operators of `TestBackupSeeds` and `TestRecoverySeeds` | They [erase as the command does](one-extent-for-an-erasure.md#seeds-that-failed-for-their-operator), and answer questions in order | Sound |
+| The operators of `TestBackupSeeds` and `TestRecoverySeeds` | They [erase as the command does](one-extent-for-an-erasure.md#seeds-that-failed-for-their-operator), and answer questions in order | Sound. One step no longer makes a plain attempt where that would be allowed. |
 | `TestAFastPhoneKeepsTheLease...` | Replaced, since it demanded the unsafe answer | Sound |
 | Stories of thefts and of lost witnesses | Their operators answer the new questions | As strict or stricter |
 | The case public/01 | An adapted copy | Stricter |
@@ -106,7 +107,8 @@ Each bug's file has its own cost, and [the changelog](../CHANGELOG.md) the steps
 ## Cases
 
 The cases of the fixed bugs above that need no idle machine passed together on 53cf70a1, life/03 as an adapted copy. That leaves out comeback, suspects/07 and suspects/08, which passed when each was fixed.
-Of 45 scripts of this part's fixed finds, 43 passed there. The slowed seal's fails, and one could not build its package without a network. The cases of earlier releases have run only in parts, each beside the fixes that touched it.
+Of 45 scripts of this part's fixed finds, 43 passed there. The slowed seal's fails, and one could not build its package without a network.
+Of earlier releases' cases, the 100 under argued, forks, history, ledger, move, quorum, record, rescue and vault ran on dd9e7a71. All passed but quorum/11, which is a known issue. The others have run only in part.
 
 ## Leads that nobody has run down
 

@@ -55,3 +55,6 @@ A tester of the fixes, a model, showed three more on real processes, and propose
   That recovery's refusal also named each label twice, which we mended with no test.
 
 `TestAnErasureKeepsAValueThatIsSavedAfterItsMarkAndMoves` now shows the open bug of a value that moves while the command runs, which we had found only by reading.
+
+**Open: a withdrawal is read only on a second look.** A replica asks for that look only if the label was erased or has arrived since the attempt began. With neither, a stalled attempt that was withdrawn still destroys a later value,
+as the last tester, a model, showed. `TestAStalledErasureDestroysNothingOnceItIsWithdrawnWithNoMove` is an expected failure. Reading the record before each write would only narrow the window.

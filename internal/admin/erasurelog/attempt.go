@@ -110,7 +110,7 @@ func (t *Log) send(ctx context.Context, labels [][]byte, e *Entry) (operator.Era
 }
 
 // watchRivals returns the operator.Extent.CheckAlone of the attempt with some ID. An attempt completes only once the keepers have
-// its outcome, so it is enough to follow their records from where Begin stopped. A fill that had the attempt, or its withdrawal, ends it too.
+// its outcome, so it is enough to follow their records from where Begin stopped. A fill that had the attempt, or its withdrawal, counts as a rival.
 func (t *Log) watchRivals(id string) (_ func(context.Context, [][]byte) error, err error) {
 	keepers := t.stream
 	if keepers == nil {

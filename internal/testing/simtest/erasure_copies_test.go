@@ -7,6 +7,7 @@ import (
 
 	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
@@ -123,25 +124,32 @@ func TestAStalledErasureDestroysNothingOnceItIsAppliedOrWithdrawn(t *testing.T) 
 		"applied":   func(r *rescue, id string) { r.recover(wanting(r.job("new", r.kill("old")), id)) },
 		"withdrawn": func(r *rescue, id string) { r.withdraw(id); r.moveAll("old") },
 	} {
-		t.Run(name, func(t *testing.T) {
-			r, stalled := startRescue(t, 1), false
-			r.set("alice", "personal")
-			o := r.operator
-			o.Layout = layoutOf(r.Layout)
-			o.Net = watched{o.Net, func(string, *protocol.Puts) error {
-				if !stalled {
-					stalled = true
-					erasureLog := r.folder.ErasureLog(r.operator)
-					r.need(second(erasureLog.Browse(ctx)))
-					settle(r, erasureLog.IDs()[0])
-					r.set("alice", "later")
-				}
-				return nil
-			}}
-			if _, err := (request{label: "alice", reference: "ticket"}).attempt(o, r.folder, func() {}); err == nil {
-				t.Error("the stalled attempt hides that the label has a value")
-			}
-			r.expect("alice", "later")
-		})
+		t.Run(name, func(t *testing.T) { stallUntilSettled(t, settle) })
 	}
+}
+
+func TestAStalledErasureDestroysNothingOnceItIsWithdrawnWithNoMove(t *testing.T) {
+	knownbug.Expect(t, "the stalled attempt hides that the label has a value")
+	stallUntilSettled(t, func(r *rescue, id string) { r.withdraw(id) })
+}
+
+func stallUntilSettled(t *testing.T, settle func(r *rescue, id string)) {
+	r, stalled := startRescue(t, 1), false
+	r.set("alice", "personal")
+	o := r.operator
+	o.Layout = layoutOf(r.Layout)
+	o.Net = watched{o.Net, func(string, *protocol.Puts) error {
+		if !stalled {
+			stalled = true
+			erasureLog := r.folder.ErasureLog(r.operator)
+			r.need(second(erasureLog.Browse(ctx)))
+			settle(r, erasureLog.IDs()[0])
+			r.set("alice", "later")
+		}
+		return nil
+	}}
+	if _, err := (request{label: "alice", reference: "ticket"}).attempt(o, r.folder, func() {}); err == nil {
+		t.Error("the stalled attempt hides that the label has a value")
+	}
+	r.expect("alice", "later")
 }
