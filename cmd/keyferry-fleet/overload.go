@@ -24,7 +24,7 @@ func (a *app) overloadDrillCommand() *cobra.Command {
 	flags.DurationVar(&o.Length, "length", 15*time.Second, "how long a trigger lasts")
 	flags.DurationVar(&o.Patience, "patience", 75*time.Second, "how long to wait for the cluster to recover, before its shares are lifted to help it")
 	flags.Float64Var(&o.Squeeze, "squeeze", 1, "a lookup server gets its gauged share divided by this")
-	for name, value := range map[string]string{"cores": "1", "monitor-turn": "30s"} {
+	for name, value := range map[string]string{"cores": "1", "monitor-turn": "30s", "shared-budget": "true"} {
 		flags.Lookup(name).DefValue = value
 		cobra.CheckErr(flags.Set(name, value))
 	}

@@ -57,6 +57,7 @@ type Delivery struct {
 	call     Effort // of the call that it is a step of, or its own if that is greater
 	began    time.Duration
 	replicas iter.Seq[string]
+	extras   *peer.Budget
 
 	listed *addresses.List // the latest that the delivery has had time to use
 
@@ -152,7 +153,7 @@ func (n *Network) Begin(ctx context.Context, log *Log, e Effort, label []byte, o
 	return &Delivery{
 		Network: n, log: log, effort: e, call: call, began: now, replicas: n.replicas(log, label, order), listed: listed, last: errNoAnswer,
 		hedge: hedge, waiting: waiting, deadline: now + waiting, hopeless: now + retrying, retrying: retrying, backoff: leastBackoff,
-		silentAt: now + max(silence, 0),
+		silentAt: now + max(silence, 0), extras: log.Health.extras.For(ctx),
 	}
 }
 
@@ -467,7 +468,7 @@ func (d *Delivery) nextAttempt() time.Duration {
 	case d.refusals == 0 && len(d.objections.urls) < passLength && d.anyBut(append(d.barred(), d.tried...)):
 		// Only objections have come. Those show no trouble, so the few other opinions are not taken from the budget.
 		return d.now()
-	case !d.log.Health.extras.Spend(d.now()):
+	case !d.extras.Spend(d.now()):
 		d.backoff = MostBackoff
 		if d.call == Lookup && d.last.Code == api.Overloaded { // so many are refused that their repeats would keep the log overloaded
 			d.hopeless = d.now()
@@ -503,7 +504,7 @@ func (d *Delivery) refused() error {
 func (d *Delivery) launch(ctx context.Context, request *api.Request, box *mailbox) time.Duration {
 	if len(d.flying) > 0 {
 		d.hedge *= 3 // two slow replicas suggest a slow network
-		if !d.log.Health.extras.Spend(d.now()) {
+		if !d.extras.Spend(d.now()) {
 			return d.now() + d.hedge
 		}
 	}

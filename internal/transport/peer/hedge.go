@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"context"
 	"sync/atomic"
 	"time"
 )
@@ -54,6 +55,22 @@ const (
 	extraCost     = 100 * time.Millisecond
 	callsPerExtra = 10
 )
+
+type budgetKey struct{}
+
+// WithOwnBudget returns a context in which a phone's calls spend a full budget of their own. It is for a process that
+// stands for many phones, whose clients would otherwise share one.
+func WithOwnBudget(ctx context.Context) context.Context {
+	return context.WithValue(ctx, budgetKey{}, new(Budget))
+}
+
+// For returns the budget that a call spends: its context's own, or else this one.
+func (b *Budget) For(ctx context.Context) *Budget {
+	if own, ok := ctx.Value(budgetKey{}).(*Budget); ok {
+		return own
+	}
+	return b
+}
 
 // Earn counts an ordinary call.
 func (b *Budget) Earn() {

@@ -37,6 +37,8 @@ type Setting struct {
 	Access  site.Access
 	Shard   load.Shard
 	Pace    operator.Pace
+	// SharedBudget has a generator's phones spend one budget of retries. Otherwise each has its own, as real ones do.
+	SharedBudget bool
 	// Start, if set, is asked when the load begins, once all is ready. Time zero is WarmUp later.
 	Start  func(context.Context) (time.Time, error)
 	WarmUp time.Duration
@@ -118,7 +120,7 @@ func (s *Session) open(ctx context.Context, plan *past.Plan) error {
 	}
 	s.Site.Moves.Unswept = func(label []byte) bool { return s.Site.Rank(label) >= s.Watch.Marks().Swept }
 	s.Phones = &phone.Observer{
-		Record: s.Record, Ledger: new(phone.Ledger), History: check.NewRecorder(file), Logs: s.Site.Logs(), Moves: s.Site.Moves,
+		Record: s.Record, Ledger: new(phone.Ledger), History: check.NewRecorder(file), Logs: s.Site.Logs(), Moves: s.Site.Moves, SharedBudget: s.SharedBudget,
 		Keep: func(label []byte) bool { return float64(crc32.ChecksumIEEE(label)) < s.HistoryShare*(1<<32) },
 	}
 	stop := Background(ctx, func(ctx context.Context) { s.Watch.Run(ctx, s.Site) })

@@ -17,6 +17,7 @@ import (
 	"keyferry.example/keyferry/internal/testing/fleet/dormant"
 	"keyferry.example/keyferry/internal/testing/fleet/phone"
 	"keyferry.example/keyferry/internal/testing/fleet/site"
+	"keyferry.example/keyferry/internal/transport/peer"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -44,6 +45,8 @@ type bedroom struct {
 	InFlight int
 	Patience time.Duration
 	Profile  string // if set, the file for a CPU profile of the wave
+	// SharedBudget is that of the Setting.
+	SharedBudget bool
 }
 
 // outcome says that an errand was done, has failed, or was refused and goes on.
@@ -230,6 +233,9 @@ var errEarlyHead = &client.RefusedError{Err: api.Errorf(api.Behind, "the head is
 func (m *morning) run(ctx context.Context, e errand, tell func(outcome)) {
 	refused := func(err error) { tell(outcome{Sleeper: e.Sleeper, Step: e.Step, Refusal: err.Error()}) }
 	o, meter := outcome{Sleeper: e.Sleeper, Step: e.Step}, &phone.Meter{LastMile: true, Refused: refused}
+	if !m.SharedBudget {
+		ctx = peer.WithOwnBudget(ctx)
+	}
 	sleeper, err := m.template.Restore(e.State)
 	if err == nil {
 		err = phone.Persist(ctx, m.began.Add(m.Patience), func() error {

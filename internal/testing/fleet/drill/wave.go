@@ -113,7 +113,7 @@ func (w *wave) prepare(ctx context.Context, d *Drill) (err error) {
 func (w *wave) openRoll() (*bedroom, error) {
 	// One in 120 can each take a second, and all will still have closed in two minutes.
 	inFlight := cmp.Or(int(w.InFlight), max(len(w.devices)/120, 32*runtime.GOMAXPROCS(0)))
-	room := &bedroom{Dir: w.Dir, Access: w.Access, InFlight: inFlight, Patience: w.Patience}
+	room := &bedroom{Dir: w.Dir, Access: w.Access, InFlight: inFlight, Patience: w.Patience, SharedBudget: w.SharedBudget}
 	room.Access.MemoEntries = min(w.Access.MemoEntries, 1<<16+16*len(w.devices))
 	room.Access.ProofWait = sleepersProofWait
 	if w.Profile != "" {

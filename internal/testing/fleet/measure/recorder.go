@@ -47,6 +47,7 @@ type Sample struct {
 	Bytes     uint64    // of the replies' bodies
 	Head      time.Time // the timestamp of the answer's head, if it has one
 	Searches  [2]uint64 // that a lookup sent to the old log and to the new
+	Tries     uint64    // of a lookup, that left for a server
 	// Followed and Closed say that a device which monitored has its label in a later log, and has closed the first.
 	Followed, Closed bool
 	Versions         int    // that a device which monitored had missed

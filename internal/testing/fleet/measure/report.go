@@ -108,6 +108,7 @@ type Summary struct {
 	LagP99          float64 `json:"generator_lag_p99_ms"`
 	Dropped         uint64  `json:"generator_dropped"`
 
+	Work
 	MissedVersions VersionsReport `json:"monitor_missed_versions"`
 	// MissCauses counts every miss. MissServers has, for each cause, those misses whose server is known.
 	MissCauses  map[string]uint64 `json:"miss_causes,omitempty"`
@@ -137,6 +138,7 @@ type Point struct {
 	Moved      uint64  `json:"moved"`
 	MovedShare float64 `json:"moved_share"`
 	Fault      bool    `json:"fault,omitempty"`
+	Work
 }
 
 // Report summarises the run.
@@ -246,7 +248,7 @@ func (s *Second) summary(length time.Duration) *Summary {
 		Monitors: monitors.Waits.Count(), MonitorsMissed: monitors.Missed, MonitorP99: monitors.Waits.Millis(0.99),
 		MonitorsMoved: s.Followed, MonitorsClosed: s.Closed, BytesPerMonitor: ratio(float64(monitors.Bytes), float64(monitors.Waits.Count())),
 		LagP99: s.Lag.Millis(0.99), Dropped: s.Dropped, MissedVersions: s.Versions.report(),
-		MissCauses: s.Misses.byCause(), MissServers: s.Misses.withServers(),
+		Work: s.work(), MissCauses: s.Misses.byCause(), MissServers: s.Misses.withServers(),
 	}
 }
 
@@ -257,7 +259,7 @@ func (r *Run) point(i int) Point {
 		Second: i, Lookups: lookups.Count(), LookupP50: lookups.Millis(0.5), LookupP99: lookups.Millis(0.99),
 		Updates: updates.Count(), UpdateP99: updates.Millis(0.99), Missed: s.missed(),
 		HeadAgeP99: s.HeadAge.Millis(0.99), LagP99: s.Lag.Millis(0.99),
-		Moved: s.Moved, MovedShare: share(s.Moved, s.Labels), Fault: r.during(anyFault)(i),
+		Moved: s.Moved, MovedShare: share(s.Moved, s.Labels), Fault: r.during(anyFault)(i), Work: s.work(),
 	}
 }
 

@@ -66,7 +66,10 @@ type Second struct {
 	TwoLogs uint64 `json:"two_logs,omitempty"`
 	// Searches counts those that lookups sent to the old log and to the new.
 	Searches [2]uint64 `json:"searches,omitzero"`
-	Use      Use       `json:"use,omitzero"`
+	// Tries counts the lookups' requests that left for a server, and LogsAsked those that would have done if none were repeated.
+	Tries     uint64 `json:"tries,omitempty"`
+	LogsAsked uint64 `json:"logs_asked,omitempty"`
+	Use       Use    `json:"use,omitzero"`
 	// Followed and Closed count the samples that say so.
 	Followed uint64 `json:"followed,omitempty"`
 	Closed   uint64 `json:"closed,omitempty"`
@@ -101,6 +104,8 @@ func (s *Second) add(op *Sample) {
 	}
 	s.Searches[0] += op.Searches[0]
 	s.Searches[1] += op.Searches[1]
+	s.Tries += op.Tries
+	s.LogsAsked += min(op.Searches[0], 1) + min(op.Searches[1], 1)
 	if op.TwoLogs() {
 		s.TwoLogs++
 	}
@@ -133,6 +138,8 @@ func (s *Second) merge(other *Second) {
 	s.TwoLogs += other.TwoLogs
 	s.Searches[0] += other.Searches[0]
 	s.Searches[1] += other.Searches[1]
+	s.Tries += other.Tries
+	s.LogsAsked += other.LogsAsked
 	s.Use.merge(other.Use)
 	s.Followed += other.Followed
 	s.Closed += other.Closed

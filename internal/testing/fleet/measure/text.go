@@ -40,6 +40,7 @@ func (r *Report) printTraffic(line printLine) {
 	line("lookups", "%d at %.0f/s, p50 %.2f ms, p99 %.2f ms (worst 10 s: %.2f ms), %.0f bytes each",
 		r.Lookups, r.LookupRate, r.LookupP50, r.LookupP99, r.WorstWindowP99, r.BytesPerLookup)
 	line("", "%.1f%% asked two logs; %.1f%% of searches took no call to another server", 100*r.TwoLogShare, 100*r.LocalShare)
+	line("", "%s", r.Work.describe())
 	line("updates", "%d, p50 %.0f ms, p99 %.0f ms; %d mid-move, p99 %.0f ms",
 		r.Updates, r.UpdateP50, r.UpdateP99, r.MidMove, r.MidMoveP99)
 	line("syncs", "%d, p99 %.0f ms", r.Syncs, r.SyncP99)
@@ -143,8 +144,8 @@ func (s *Summary) describeLoss() string {
 
 func (s *Summary) describe() string {
 	rate := func(all, missed uint64) float64 { return ratio(float64(all-missed), s.Seconds) }
-	return fmt.Sprintf("%.0f lookups/s, p50 %.1f ms, p99 %.1f ms, %.0f bytes; %.0f updates/s, p99 %.0f ms; %.0f monitors/s, p99 %.0f ms; "+
+	return fmt.Sprintf("%.0f lookups/s, p50 %.1f ms, p99 %.1f ms, %.0f bytes; %s; %.0f updates/s, p99 %.0f ms; %.0f monitors/s, p99 %.0f ms; "+
 		"missed %d lookups, %d updates, %d in all; head age %.0f ms; lag p99 %.1f ms",
-		s.LookupRate, s.LookupP50, s.LookupP99, s.BytesPerLookup, rate(s.Updates, s.UpdatesMissed), s.UpdateP99, rate(s.Monitors, s.MonitorsMissed), s.MonitorP99,
+		s.LookupRate, s.LookupP50, s.LookupP99, s.BytesPerLookup, s.Work.describe(), rate(s.Updates, s.UpdatesMissed), s.UpdateP99, rate(s.Monitors, s.MonitorsMissed), s.MonitorP99,
 		s.LookupsMissed, s.UpdatesMissed, s.Missed, s.HeadAgeP99, s.LagP99)
 }

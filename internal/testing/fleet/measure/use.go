@@ -25,6 +25,9 @@ type Use struct {
 	Read   Figures `json:"read,omitempty"`
 	// Available has the fewest megabytes of memory that each machine had free, or only caching files.
 	Available Figures `json:"available,omitempty"`
+	// Hops counts the searches that a server answered only with a call to another, and VoterCalls the lookup servers' reads from replicas.
+	Hops       float64 `json:"hops,omitempty"`
+	VoterCalls float64 `json:"voter_calls,omitempty"`
 }
 
 // Figures has a number for each machine, or each kind of node.
@@ -40,6 +43,8 @@ func (u *Use) add(other Use, times float64) {
 	addTo(&u.Idle, other.Idle, times)
 	addTo(&u.Faults, other.Faults, times)
 	addTo(&u.Read, other.Read, times)
+	u.Hops += times * other.Hops
+	u.VoterCalls += times * other.VoterCalls
 }
 
 // Spend adds to a machine's time.

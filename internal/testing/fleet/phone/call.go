@@ -11,6 +11,7 @@ import (
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/testing/fleet/check"
 	"keyferry.example/keyferry/internal/testing/fleet/measure"
+	"keyferry.example/keyferry/internal/transport/peer"
 )
 
 // missCosts is the least wait that a missed operation counts as.
@@ -46,6 +47,9 @@ type call struct {
 func (o *Observer) begin(ctx context.Context, p Phone, kind measure.Kind, scheduled time.Time) (context.Context, *call) {
 	c := &call{Sample: measure.Sample{Kind: kind, Scheduled: scheduled, Sent: time.Now(), Timeout: missCosts[kind]}, Observer: o, phone: p}
 	c.unconnected = isUnconnected(ctx)
+	if !o.SharedBudget {
+		ctx = peer.WithOwnBudget(ctx)
+	}
 	return c.meter.On(ctx), c
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"strings"
 	"sync/atomic"
 
 	"keyferry.example/keyferry/api"
@@ -20,6 +21,7 @@ type Meter struct {
 	Refused func(error)
 
 	searches [2]atomic.Uint64
+	tries    atomic.Int64
 	// failed and awaited name servers: see Blamed.
 	failed, awaited atomic.Pointer[string]
 }
@@ -32,6 +34,15 @@ func (m *Meter) On(ctx context.Context) context.Context { return context.WithVal
 // Searches returns how many requests the old log and the new were sent. Each part of a batch counts.
 func (m *Meter) Searches() [2]uint64 { return [2]uint64{m.searches[0].Load(), m.searches[1].Load()} }
 
+// Tries returns how many requests have left for a server, whether the phone or its edge repeated them.
+func (m *Meter) Tries() uint64 { return uint64(m.tries.Load()) }
+
+// heldBack reports whether an edge has refused a request without sending it. Only such refusals speak of "this edge".
+func heldBack(err error) bool {
+	refusal, refused := errors.AsType[*api.Error](err)
+	return refused && strings.Contains(refusal.Message, "this edge")
+}
+
 // Ask sends a request to the named server, and lets the context's meter, if it has one, know how that went.
 func Ask(ctx context.Context, server string, send func() (*api.Reply, error)) (*api.Reply, error) {
 	m, metered := ctx.Value(meterKey{}).(*Meter)
@@ -40,7 +51,11 @@ func Ask(ctx context.Context, server string, send func() (*api.Reply, error)) (*
 	}
 	name := new(server)
 	m.awaited.Store(name)
+	m.tries.Add(1) // beforehand, since a silent server outlasts the phone's call
 	reply, err := send()
+	if heldBack(err) {
+		m.tries.Add(-1)
+	}
 	if err == nil {
 		m.awaited.CompareAndSwap(name, nil)
 	} else if !errors.Is(err, context.Canceled) {
@@ -72,6 +87,9 @@ func (t Metered) RoundTrip(ctx context.Context, url string, request *api.Request
 		parts = len(batch)
 	}
 	m.searches[min(t.Logs[url], 1)].Add(uint64(parts))
+	if t.Servers[url] == "" && isUnconnected(ctx) { // it goes round the edge
+		m.tries.Add(1)
+	}
 	own.Received = func(bytes int) {
 		if length += bytes; request.Received != nil {
 			request.Received(bytes)

@@ -68,3 +68,19 @@ func TestAMeterHearsOfRefusalsThatTheClientRepeats(t *testing.T) {
 		}
 	}
 }
+
+func TestATryCountsOnlyIfItLeftForAServer(t *testing.T) {
+	m := new(Meter)
+	for _, step := range []struct {
+		server string
+		err    error
+		want   uint64
+	}{
+		{"", nil, 0}, {"a", nil, 1}, {"a", api.Errorf(api.Overloaded, "the queue is full"), 2}, {"b", context.Canceled, 3},
+		{"a", api.Errorf(api.Overloaded, "the server has no time for more of this edge's lookups"), 3},
+	} {
+		if _, _ = Ask(m.On(t.Context()), step.server, func() (*api.Reply, error) { return nil, step.err }); m.Tries() != step.want {
+			t.Errorf("after %+v: %d tries", step, m.Tries())
+		}
+	}
+}

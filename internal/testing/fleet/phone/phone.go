@@ -32,6 +32,8 @@ type Observer struct {
 	// Logs names the logs, oldest first.
 	Logs  []string
 	Moves *Moves
+	// SharedBudget has clones spend one budget of retries, as an app's server does. Otherwise each call has a phone's own.
+	SharedBudget bool
 
 	before float64
 }
@@ -42,7 +44,7 @@ func (o *Observer) Lookup(ctx context.Context, p Phone, label []byte, scheduled 
 	floor := o.Ledger.Floor(label)
 	answer, err := p.Lookup(ctx, label)
 	c.end(err)
-	c.Searches = c.meter.Searches()
+	c.Searches, c.Tries = c.meter.Searches(), c.meter.Tries()
 	if err == nil {
 		c.Head = time.UnixMilli(int64(answer.Timestamp))
 	}

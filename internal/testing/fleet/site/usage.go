@@ -115,6 +115,10 @@ func (u *Usage) Troubles() (lines []string) {
 func (u *Usage) Total() measure.Use {
 	byHost := func() map[string]float64 { return map[string]float64{} }
 	total := measure.Use{Kinds: measure.CPUByKind(u.Nodes), Faults: byHost(), Read: byHost(), Available: byHost()}
+	for _, node := range u.Nodes {
+		total.Hops += float64(node.Searches - node.Local)
+		total.VoterCalls += float64(node.VoterReads)
+	}
 	longest := map[string]measure.Spent{} // of the accounts that a machine's nodes give
 	for name, spent := range u.spent {
 		node := u.Nodes[name]
