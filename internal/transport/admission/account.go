@@ -160,6 +160,8 @@ func (s *Scheduler) chooseQueue(w *waiter, now time.Duration) *queue {
 	a, parent := w.account, &s.queues[w.class]
 	if !a.hasQueue(w.class, now) && w.ticket != nil {
 		a = w.ticket.caller
+	} else if a == nil && w.class == Lookup {
+		a = s.loans
 	}
 	if !a.hasQueue(w.class, now) {
 		return &s.common[w.class]

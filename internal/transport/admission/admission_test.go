@@ -544,7 +544,13 @@ func (c *core) piped(account *admission.Account, cost time.Duration) error {
 }
 
 func (c *core) submit(account *admission.Account, cost time.Duration) (window int, err error) {
-	ticket, done := c.Open(admission.Lookup, account), make(chan struct{})
+	ticket := c.Open(admission.Lookup, account)
+	err = c.submitTicket(ticket, cost)
+	return ticket.Window(), err
+}
+
+func (c *core) submitTicket(ticket *admission.Ticket, cost time.Duration) (err error) {
+	done := make(chan struct{})
 	run := job(func() {
 		if err = ticket.Expired(); err == nil {
 			c.compute(cost)
@@ -556,7 +562,7 @@ func (c *core) submit(account *admission.Account, cost time.Duration) (window in
 		ticket.Leave()
 	}
 	_ = c.Wait(ctx, done, host.Forever)
-	return ticket.Window(), err
+	return err
 }
 
 func TestWorkWithNoTaskIsWokenInItsTurnOrRefused(t *testing.T) {

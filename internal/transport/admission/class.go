@@ -26,25 +26,41 @@ const (
 	classCount
 )
 
+// order is that in which the classes get a free core, among those that are within their shares.
+// Those after Lookup can wait, and have one share between them.
+var order = [classCount]Class{Epoch, Refill, Top, Update, Handshake, Lookup, Sync, Monitor, Peer, Write, Background}
+
+const (
+	// Work that can wait has what the classes before lookups leave of restShare, and at least leastRest. The usual
+	// syncs and monitoring fit in it, and no backlog of theirs or of updates takes a tenth of a full server from lookups.
+	restShare, leastRest = 0.09, 0.03
+	// peersShare is the least weight of other servers' lookups against the tokens'. They come all at once when a server
+	// is lost, so they have no usual part, and each has already cost its sender some work.
+	peersShare = 0.4
+)
+
 var classes = [classCount]struct {
 	name string
-	// A class's weight is least, plus its usual part of the server up to most. That of lookups is what those parts leave.
-	least, most float64
+	// share is the most of a full server that a class takes before lookups, which have all that the others leave.
+	// For work that can wait, it is the weight within restShare.
+	share float64
+	// The share grows with the class's usual part up to most, where deployments differ too much for one figure.
+	most float64
 	// patience is the longest wait of work that has not begun. It is shorter than that of the work's caller.
 	patience time.Duration
 	refusal  *api.Error
 }{
-	Lookup:     {"lookup", 0.30, 0.00, 500 * time.Millisecond, errBusy},
-	Update:     {"update", 0.05, 0.17, 2 * time.Second, errBusy},
-	Sync:       {"sync", 0.05, 0.10, 400 * time.Millisecond, errBusy},
-	Top:        {"top", 0.25, 0.00, time.Second, errBusy},
-	Monitor:    {"monitor", 0.10, 0.05, 1500 * time.Millisecond, errNoSpare},
-	Handshake:  {"handshake", 0.10, 0.60, 300 * time.Millisecond, errBusy},
-	Epoch:      {"epoch", 0.50, 0.00, time.Hour, errBusy},
-	Peer:       {"peer", 0.05, 0.10, 2500 * time.Millisecond, errNoSpare},
-	Refill:     {"refill", 2.00, 0.00, 2500 * time.Millisecond, errNoSpare},
-	Write:      {"write", 0.05, 0.00, 5 * time.Second, errNoSpare},
-	Background: {"background", 0.02, 0.00, 5 * time.Second, errNoSpare},
+	Epoch:      {"epoch", 0.33, 0, time.Hour, errBusy},
+	Refill:     {"refill", 0.67, 0, 2500 * time.Millisecond, errNoSpare},
+	Top:        {"top", 0.20, 0, time.Second, errBusy},
+	Update:     {"update", 0.06, 0.2, 2 * time.Second, errBusy},
+	Handshake:  {"handshake", 0.04, 0.6, 300 * time.Millisecond, errBusy},
+	Lookup:     {"lookup", 0.30, 0, 500 * time.Millisecond, errBusy},
+	Sync:       {"sync", 3, 0, 400 * time.Millisecond, errBusy},
+	Monitor:    {"monitor", 2, 0, 1500 * time.Millisecond, errNoSpare},
+	Peer:       {"peer", 2, 0, 2500 * time.Millisecond, errNoSpare},
+	Write:      {"write", 1, 0, 5 * time.Second, errNoSpare},
+	Background: {"background", 0.4, 0, 5 * time.Second, errNoSpare},
 }
 
 var (

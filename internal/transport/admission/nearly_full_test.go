@@ -12,7 +12,6 @@ import (
 
 // An outage leaves a backlog of every kind, and the usual lookups need nine tenths of the server.
 func TestBacklogsDisplaceNoLookupOnANearlyFullServer(t *testing.T) {
-	knownbug.Expect(t, missedBystanders)
 	const calm, d, lookup = 2 * time.Second, 10 * time.Second, 10 * lookupCost
 	c, edge := newCore(t), edgeToken()
 	var bystanders outcome
@@ -33,7 +32,6 @@ func TestBacklogsDisplaceNoLookupOnANearlyFullServer(t *testing.T) {
 // A peer gives up on a lookup that it has passed on after 400 ms. It takes that silence for death, and asks the voters.
 func TestALostServersLookupsAreAnsweredOrRefusedInTime(t *testing.T) {
 	const symptom = "outlasted their callers"
-	knownbug.Expect(t, symptom)
 	const calm, d, lookup, peersLimit = 2 * time.Second, 6 * time.Second, 10 * lookupCost, 400 * time.Millisecond
 	c, edge, capacity, late := newCore(t), edgeToken(), int(time.Second/lookup), 0
 	var passed outcome
@@ -52,6 +50,49 @@ func TestALostServersLookupsAreAnsweredOrRefusedInTime(t *testing.T) {
 		})
 	if late > 0 {
 		t.Errorf("%d %s, of %+v", late, symptom, passed)
+	}
+}
+
+// The server usually has no lookups from its peers, and a lost one's bring it to a tenth over its capacity.
+func TestALostServersLookupsAreNotTakenForAFlood(t *testing.T) {
+	const calm, d, lookup = 2 * time.Second, 6 * time.Second, 10 * lookupCost
+	for _, kind := range []string{"searches", "loans"} {
+		c, edge, capacity := newCore(t), edgeToken(), int(time.Second/lookup)
+		ask := func() error {
+			return c.serveTicket(c.OpenForPeer(admission.Lookup, "lookup"), admission.Lookup, 1, lookup)
+		}
+		if kind == "loans" {
+			ask = c.inTurn(admission.Lookup, lookup)
+		}
+		var passed outcome
+		c.run(t,
+			c.offer(capacity*9/10, calm+d, new(outcome), func() error { return c.serve(admission.Lookup, edge, 1, lookup) }),
+			func(ctx context.Context) error {
+				c.sleep(calm)
+				return c.offer(capacity*2/10, d, &passed, ask)(ctx)
+			})
+		if passed.refused > 0 || passed.longest > 25*time.Millisecond {
+			t.Errorf("the %s came to %+v", kind, passed)
+		}
+	}
+}
+
+// The queue holds 400 ms of work, and its callers wait for 100.
+func TestNoWorkBeginsForACallerThatHasGone(t *testing.T) {
+	const limit, cost = 100 * time.Millisecond, time.Millisecond
+	for _, piped := range []bool{false, true} {
+		c := newCore(t)
+		var o outcome
+		c.run(t, c.offer(400_000, time.Millisecond, &o, func() error {
+			ticket := c.Open(admission.Lookup, nil)
+			if ticket.Within(limit); piped {
+				return c.submitTicket(ticket, cost)
+			}
+			return c.serveTicket(ticket, admission.Lookup, 1, cost)
+		}))
+		if o.answered < 90 || o.longest > limit+2*cost {
+			t.Errorf("with piped %t, the lookups came to %+v", piped, o)
+		}
 	}
 }
 

@@ -21,7 +21,8 @@ const (
 )
 
 // queue is a node of the tree that divides a server's time by start-time fair queueing. The root's children are the classes,
-// theirs are tokens, and a token's are its named callers. Only leaves have waiters. The scheduler's lock guards them all.
+// with one parent for those that can wait. A class's children are tokens, and a token's are its named callers.
+// Only leaves have waiters. The scheduler's lock guards them all.
 type queue struct {
 	parent  *queue
 	active  []*queue      // the children that have waiters
@@ -34,8 +35,10 @@ type queue struct {
 	spent, clock float64
 	// least is its least weight, or zero for an equal part of siblingWeight.
 	least float64
-	rest  bool // its weight is what its siblings' usual parts leave
-	// usual is the part of its parent's time that it has lately used with no congestion, of which up to most counts in its weight.
+	// whole, if set, makes its weight what the waiting siblings with less of a whole leave of this.
+	whole   float64
+	isClass bool
+	// usual is the part of its parent's time that it has lately used with no congestion, which is its weight up to most.
 	// So a flood cannot take what others have been using.
 	usual, most float64
 	// total sums the time by which its children's usual parts fade, and seen is its parent's as of its own last charge.
@@ -55,7 +58,7 @@ type line []*waiter
 
 // hasExpired reports whether there is a job at an index, and it has waited too long. Other waiters have timers of their own.
 func (l line) hasExpired(i int, now, patience time.Duration) bool {
-	return i < len(l) && l[i].job != nil && now-l[i].arrived > patience
+	return i < len(l) && l[i].job != nil && now-l[i].arrived > l[i].patience(l[i].arrived, patience)
 }
 
 func byArrival(a, b *waiter) int {
@@ -150,7 +153,7 @@ func (q *queue) take(now, patience time.Duration) *waiter {
 		return w
 	case len(q.begun) > 0:
 		l = &q.begun
-	case now-(*l)[0].arrived > patience*3/4:
+	case now-(*l)[0].arrived > (*l)[0].patience((*l)[0].arrived, patience)*3/4:
 		at = len(*l) - 1
 	}
 	w := (*l)[at]
@@ -172,7 +175,7 @@ func (q *queue) charge(seconds float64, congested bool) {
 	}
 	for q.used += seconds; q.parent != nil; q = q.parent {
 		counted, felt := pace, 1.0
-		if isClass := q.parent.parent == nil; isClass {
+		if q.isClass {
 			counted, felt = 1, pace
 		}
 		q.parent.total += counted * seconds
@@ -181,18 +184,22 @@ func (q *queue) charge(seconds float64, congested bool) {
 	}
 }
 
-func (q *queue) part() float64 { return min(q.usual, q.most) }
-
 func (q *queue) weight() float64 {
-	switch {
-	case q.least == 0:
-		return max(q.part(), siblingWeight/float64(max(len(q.parent.active), 1)))
-	case !q.rest:
-		return q.least + q.part()
+	left := q.whole
+	if left > 0 {
+		for _, sibling := range q.parent.active {
+			if sibling.whole < q.whole {
+				left -= sibling.weight()
+			}
+		}
 	}
-	left := 1.0
-	for _, sibling := range q.parent.active {
-		left -= sibling.part()
+	return max(left, min(q.usual, q.most), cmp.Or(q.least, siblingWeight/float64(max(len(q.parent.active), 1))))
+}
+
+// precedes reports whether one class has had less time for its share than another, which comes earlier in the order.
+func (q *queue) precedes(earlier *queue) bool {
+	if q.parent != earlier.parent {
+		q = q.parent
 	}
-	return max(left, q.least)
+	return q.spent < earlier.spent
 }

@@ -1,7 +1,7 @@
 // Package admission decides which work a server does next, and which it refuses.
 //
 // A Scheduler has one place for each core. Work computes only while it holds one, and gives it up to wait for anything.
-// A free core goes to the queue that has had least measured time for its weight.
+// A free core goes to the first class, in a fixed order, that is within its share of the measured time.
 //
 // A request gets a Ticket, which holds its memory and starts it on a core. Whatever may compute for long, or
 // after a wait, does so in a Turn.
@@ -44,12 +44,14 @@ type resources struct {
 	stats  stats
 	upkeep *Account
 	peers  *Account // see OpenForPeer
+	loans  *Account // the part of that for lookups with no ticket
 
 	postponedUntil atomic.Int64 // the time by which all refused monitoring is due back
 	strainedUntil  atomic.Int64 // a time
 
 	mu       sync.Mutex
 	root     queue
+	rest     queue             // the parent of the classes that can wait
 	queues   [classCount]queue // of the classes
 	common   [classCount]queue // of the callers that have none of their own
 	free     int               // cores
@@ -69,10 +71,16 @@ func New(h host.Host, cores int, memory int64) *Scheduler {
 	s := &Scheduler{resources: &resources{host: h, cores: max(cores, 1), free: max(cores, 1), hung: map[string]int{}}}
 	s.memory.capacity, s.upkeep = memory, &Account{parent: NewAccount(usualRate, 0)}
 	s.peers = NewAccount(float64(s.cores)/costPerRequest.Seconds(), 0) // whose share is the whole server
-	for class, row := range classes {
-		s.queues[class] = queue{parent: &s.root, least: row.least, most: row.most, rest: Class(class) == Lookup}
+	s.rest = queue{parent: &s.root, least: leastRest, whole: restShare, isClass: true}
+	parent := &s.root
+	for _, class := range order {
+		s.queues[class] = queue{parent: parent, least: classes[class].share, most: classes[class].most, isClass: true}
 		s.common[class] = queue{parent: &s.queues[class], most: 1}
+		if class == Lookup {
+			s.queues[class].whole, parent = 1, &s.rest
+		}
 	}
+	s.peers.named[Lookup], s.loans = &queue{parent: &s.queues[Lookup], least: peersShare, most: 1}, s.peers.Named("")
 	return s
 }
 
@@ -168,6 +176,11 @@ func (s *Scheduler) join(w *waiter, now time.Duration) (started bool) {
 
 // acquire returns once a waiter has a core, or refuses it.
 func (s *Scheduler) acquire(ctx context.Context, w *waiter, now, patience time.Duration) error {
+	if patience != host.Forever { // a turn that has only yielded must get its core back
+		if patience = w.patience(now, patience); patience < 0 {
+			return s.refuse(w.class, classes[w.class].refusal)
+		}
+	}
 	if s.join(w, now) {
 		return nil
 	}
@@ -264,8 +277,8 @@ func (s *Scheduler) next(now time.Duration, mostTurns int) *waiter {
 		return poll
 	}
 	class := classCount
-	for c := range classCount {
-		if q := &s.queues[c]; q.waiting > 0 && (class == classCount || q.spent < s.queues[class].spent) &&
+	for _, c := range order {
+		if q := &s.queues[c]; q.waiting > 0 && (class == classCount || q.precedes(&s.queues[class])) &&
 			(s.turns[c] < mostTurns || q.overdue(now, classes[c].patience) != nil) {
 			class = c
 		}

@@ -20,6 +20,8 @@ type Ticket struct {
 	step      atomic.Pointer[waiter] // its hold on the core that it was started on, until it leaves that
 	submitted waiter                 // see Submit
 	expired   error
+	deadline  time.Duration // see Within
+	fromPeer  bool
 	window    int
 	arrived   atomic.Int64 // the time of its first turn, as of which all its turns queue
 	begun     atomic.Bool  // it has had that turn
@@ -47,7 +49,7 @@ func (s *Scheduler) Open(class Class, account *Account) *Ticket {
 func (s *Scheduler) OpenForPeer(class Class, role string) *Ticket {
 	t := s.Open(class, nil)
 	if class == Lookup {
-		t.caller = s.peers.Named(role)
+		t.caller, t.fromPeer = s.peers.Named(role), true
 	}
 	return t
 }

@@ -198,7 +198,7 @@ func (s *Scheduler) Apply(n, cores int, step func(i int) error) error {
 	weigh := func(late bool) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if s.queues[Epoch].least = classes[Epoch].least; late {
+		if s.queues[Epoch].least = classes[Epoch].share; late {
 			s.queues[Epoch].least = lateWeight
 		}
 	}

@@ -1,0 +1,37 @@
+# Classes get a fixed order
+
+## The problem
+
+Each class had a least weight *on top of* its usual part, and five classes of work that can wait had one each. So backlogs of monitoring, syncs and updates
+took a fifth of a server from lookups, and peers' bulk reads and the move took more. Lookups that another server passed on had no usual part, so they got what a flood gets.
+
+## The design
+
+The tree of queues stays. Three things changed, and [the README](../internal/transport/admission/README.md) has the table.
+
+- All work that can wait hangs under one node, whose share is 9%, less that of any earlier class that waits. That includes what one server's monitoring asks of others and of voters.
+- A share is a fixed figure, and no longer the sum of two. Ties go by the order.
+- Peers' lookups and loans weigh at least 0.4 against the tokens, and wait for 300 ms at most. A ticket can take its caller's own limit.
+
+| Option | Why not |
+| --- | --- |
+| Strict priority, with a bucket of credit for each cap | Argued, not built. The caps sum to over 100%, and idle time still needs weights, so it adds a mechanism beside the fair queue. A class that is within its share already goes first there. |
+| Epochs strictly first | An epoch takes 100 to 300 ms of each second, which every lookup would then wait. They keep a third, and take all once late. |
+| A fixed cap for handshakes | With no edge they are 40% of the work, and must go on beside one token's flood. A crowd must leave lookups 70%. No one figure does both, so their cap follows their usual part. So does that of updates. |
+| A large cap that falls to a floor once a class exceeds it | A cliff: a little more demand would get far fewer answers. |
+| A floor of 5% | The usual syncs and monitoring need a twelfth of a full-size server. |
+| Shedding second attempts first | A second attempt is nearly always a lookup that was saved from a dead server. |
+
+## Figures
+
+Every earlier test of the package passes with its limits unchanged.
+
+One simulated core has steady lookups for 12 s. For the last 10, five other classes each offer a quarter of it.
+
+| Lookups need | Refused before | Refused now | Their longest wait now |
+| --- | ---: | ---: | ---: |
+| 80% | 4.0% | None | 3 ms |
+| 90% | 12.4% | None | 3 ms |
+| 95% | 16.0% | 3.4% | 479 ms |
+
+With edges at 90% and a lost server's lookups at 20%, 47% of the passed-on searches and 43% of the loans were refused. None is now, and the edges bear the excess.
