@@ -4,6 +4,7 @@ package api
 
 import (
 	"context"
+	"time"
 
 	"keyferry.example/keyferry/kt"
 )
@@ -68,6 +69,13 @@ type Request struct {
 	Tops  kt.HeldTops
 	// Landmarks lists the held tops, as Tops does, for a batch's requests that close a sealed log. It goes no further than the first server.
 	Landmarks kt.HeldTops
+	// Within, unless it is zero, is for how much longer the answer to a search is of use. A server refuses one that has queued so long.
+	Within time.Duration
+	// Attempt counts an edge's calls for one request, from 1. It is zero if the caller does not say.
+	Attempt uint8
+	// Direct says that the caller knows the label's holders, and will itself ask another server. A lookup server then answers
+	// a search for a greatest version, with a borrowed record if need be, or refuses it. Only a pipeline carries these three.
+	Direct bool
 	// Room, if set, is memory that a Transport may overwrite, and use for the reply's Body. Only one call at a time may have it.
 	Room []byte
 	// Progress, if set, may be called by a Transport each time that ProgressStep more bytes of the

@@ -2,7 +2,9 @@ package api
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
+	"time"
 
 	"golang.org/x/crypto/cryptobyte"
 
@@ -14,6 +16,8 @@ const (
 	PipelineProtocol = "keyferry-pipeline/1"
 	// NamedPipelineProtocol is like PipelineProtocol, except that the caller's hello holds its name. Servers before 0.7.0 lack it.
 	NamedPipelineProtocol = "keyferry-pipeline/2"
+	// TimedPipelineProtocol is like NamedPipelineProtocol, except that each request starts with its terms. Servers before 0.8.0 lack it.
+	TimedPipelineProtocol = "keyferry-pipeline/3"
 	// MaxPipedRequest bounds a request on a pipeline, its token included.
 	MaxPipedRequest = 8 << 10
 )
@@ -108,6 +112,27 @@ func ParsePipedRequest(in []byte) (q PipedRequest, err error) {
 		return q, ErrMalformedPiped
 	}
 	return q, nil
+}
+
+// TermsSize is the length of a request's terms.
+const TermsSize = 3
+
+// termDirect is the bit of the terms' last byte that the attempt leaves.
+const termDirect = 128
+
+// AppendTerms appends a request's Within, Attempt and Direct.
+func AppendTerms(out []byte, q *Request) []byte {
+	out = binary.BigEndian.AppendUint16(out, uint16(min((q.Within+time.Millisecond-1).Milliseconds(), math.MaxUint16)))
+	return append(out, min(q.Attempt, termDirect-1)|flagIf(q.Direct, termDirect))
+}
+
+// CutTerms is the inverse of AppendTerms. It returns what follows the terms, which is nothing if they are cut short.
+func CutTerms(in []byte, q *Request) (rest []byte) {
+	if len(in) < TermsSize {
+		return nil
+	}
+	q.Within, q.Attempt, q.Direct = time.Duration(binary.BigEndian.Uint16(in))*time.Millisecond, in[2]&^termDirect, in[2]&termDirect != 0
+	return in[TermsSize:]
 }
 
 // PipedReply returns the flags with which the answer to a PipedRequest starts, and the body that follows them.

@@ -92,14 +92,14 @@ func (t *Transport) newPipes() *rpc.Client {
 	pipes := rpc.Reaching(t.reach)
 	pipes.Gather, pipes.MaxAnswer = cmp.Or(t.options.Gather, 8*time.Millisecond), api.MaxReply
 	pipes.Connections, pipes.Lifetime = mostConnections, lifetime
-	pipes.Hello = t.hello
+	pipes.Hello, pipes.Leads = t.hello, api.TimedPipelineProtocol
 	pipes.Decoder = func() func([]byte) []byte { return new(api.Repeats).Restore }
 	return pipes
 }
 
 // hello implements rpc.Client.Hello.
 func (t *Transport) hello(protocol string) string {
-	if protocol == api.NamedPipelineProtocol {
+	if protocol == api.TimedPipelineProtocol || protocol == api.NamedPipelineProtocol {
 		return t.name
 	}
 	return method
@@ -120,7 +120,7 @@ func (t *Transport) reach(replica string) (string, *tls.Config) {
 		return "", nil
 	}
 	return net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), "443")), &tls.Config{
-		RootCAs: t.options.Roots, ServerName: u.Hostname(), NextProtos: []string{api.NamedPipelineProtocol, api.PipelineProtocol},
+		RootCAs: t.options.Roots, ServerName: u.Hostname(), NextProtos: []string{api.TimedPipelineProtocol, api.NamedPipelineProtocol, api.PipelineProtocol},
 		MinVersion: tls.VersionTLS13, DynamicRecordSizingDisabled: true,
 	}
 }
@@ -158,14 +158,14 @@ func (t *Transport) RoundTrip(ctx context.Context, replica string, request *api.
 	const framing = 64
 	encoded := q.Append(make([]byte, 0, framing+len(q.Body)+len(q.Token)+len(q.Tops)+len(q.Signatures)+len(path)))
 	// A request that is too long would cost the others their connection, and a top or a seal's source would hold them up.
-	if len(encoded) > api.MaxPipedRequest || request.Anonymous || q.Op == api.OpTop || q.Op == api.OpSealSource || !slices.Contains(api.ServerOps, q.Op) {
+	if api.TermsSize+len(encoded) > api.MaxPipedRequest || request.Anonymous || q.Op == api.OpTop || q.Op == api.OpSealSource || !slices.Contains(api.ServerOps, q.Op) {
 		return t.options.Others.RoundTrip(ctx, replica, request)
 	}
 	manner := rpc.Manner{Limit: t.options.Timeout, Slow: q.Slow(), Afresh: request.Reconnect, Progress: request.Progress}
 	if manner.Slow {
 		manner.Limit = slowTimeout
 	}
-	answer, sent, err := t.call(ctx, server, request.Token, encoded, manner, q.Op == api.OpSearch && !manner.Slow)
+	answer, sent, err := t.call(ctx, server, request, encoded, manner, q.Op == api.OpSearch && !manner.Slow)
 	switch refusal, refused := errors.AsType[*api.Error](err); {
 	case refused && mayPassAlone(q.Op, refusal):
 		return t.options.Others.RoundTrip(ctx, replica, request)
@@ -194,15 +194,18 @@ func (t *Transport) RoundTrip(ctx context.Context, replica string, request *api.
 }
 
 // call sends a request, within the server's window if it is a search, and returns the reply in its answer. That may have been sent shorter.
-func (t *Transport) call(ctx context.Context, server, token string, request []byte, m rpc.Manner, search bool) (reply []byte, sent int, err error) {
+func (t *Transport) call(ctx context.Context, server string, request *api.Request, encoded []byte, m rpc.Manner, search bool) (reply []byte, sent int, err error) {
 	var p place
+	terms := api.Request{Attempt: request.Attempt, Direct: request.Direct}
 	if search {
-		if p, err = t.windowOf(server).enter(ctx, token, min(longestHold, m.Limit/2)); err != nil {
+		within := cmp.Or(request.Within, m.Limit)
+		if p, err = t.windowOf(server).enter(ctx, request.Token, min(longestHold, m.Limit/2, within)); err != nil {
 			return nil, 0, err
 		}
-		m.Limit -= p.held
+		m.Limit, terms.Within = m.Limit-p.held, max(within-p.held, time.Millisecond)
 	}
-	answer, err := t.pipes.Load().CallAs(ctx, server, method, request, m)
+	m.Lead = api.AppendTerms(encoded[len(encoded):], &terms) // which has room to spare
+	answer, err := t.pipes.Load().CallAs(ctx, server, method, encoded, m)
 	omitted, granted := api.CutNotes(answer)
 	grant, reply := api.CutGrant(granted)
 	if search {

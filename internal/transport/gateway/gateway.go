@@ -160,7 +160,7 @@ func New(c Config) *Gateway {
 func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	g.ctx = ctx
 	context.AfterFunc(ctx, func() { listener.Close() })
-	protocols := []string{"http/1.1", api.NamedPipelineProtocol, api.PipelineProtocol}
+	protocols := []string{"http/1.1", api.TimedPipelineProtocol, api.NamedPipelineProtocol, api.PipelineProtocol}
 	if g.config.HTTP2 {
 		protocols = append([]string{http2Protocol}, protocols...)
 		context.AfterFunc(ctx, func() { g.http2.Close() })

@@ -45,6 +45,7 @@ func (g *Gateway) acceptPipes() {
 	g.window = (*admission.Ticket).Window
 	g.drained, g.endPipes = context.WithCancel(context.Background())
 	g.server.NextProto(api.PipelineProtocol, g.converse)
+	g.server.NextProto(api.TimedPipelineProtocol, g.converse)
 	g.server.NextProto(api.NamedPipelineProtocol, g.converse)
 }
 
@@ -53,7 +54,7 @@ func (g *Gateway) converse(conn net.Conn) error {
 	defer cancel()
 	defer context.AfterFunc(g.drained, cancel)()
 	pipe := conn.(*connection)
-	pipe.ctx, pipe.named = ctx, pipe.ConnectionState().NegotiatedProtocol == api.NamedPipelineProtocol
+	pipe.ctx, pipe.named = ctx, pipe.ConnectionState().NegotiatedProtocol != api.PipelineProtocol
 	pipe.repeats = new(api.Repeats)
 	pipe.used.Store(true)
 	g.connections.widen(pipe)
@@ -107,11 +108,16 @@ func (g *Gateway) openPipe(pipe *connection, serverName, caller string, end func
 		}
 	}
 	payer, host := payers{caller: caller, latest: g.strangers}, []byte(serverName)
+	timed := pipe.ConnectionState().NegotiatedProtocol == api.TimedPipelineProtocol
 	var reading readMeter
 	return func(request []byte) (rpc.Work, error) {
 		// A flood must be read before it can be refused. That comes out of its caller's share, and the rest stays in the socket.
 		if used := reading.count(time.Now()); used > 0 {
 			g.scheduler.Pay(admission.Lookup, payer.latest, used)
+		}
+		var terms api.Request
+		if timed {
+			request = api.CutTerms(request, &terms)
 		}
 		q, err := api.ParsePipedRequest(request)
 		r := search
@@ -137,7 +143,7 @@ func (g *Gateway) openPipe(pipe *connection, serverName, caller string, end func
 			x.piped.mount, err = g.findPiped(Address{Host: host, Path: q.Path, Piped: true})
 		}
 		if err == nil {
-			err = x.piped.admit(&q, len(request), &payer)
+			err = x.piped.admit(&q, &terms, len(request), &payer)
 		}
 		if x.piped.pass != nil && !pipe.vouched.Load() {
 			pipe.vouched.Store(true)
@@ -279,7 +285,7 @@ type piped struct {
 
 // admit runs before the next request is read, so a refusal starts no task, and a connection with no
 // token can take no more than a core.
-func (p *piped) admit(q *api.PipedRequest, bytes int, payer *payers) (err error) {
+func (p *piped) admit(q *api.PipedRequest, terms *api.Request, bytes int, payer *payers) (err error) {
 	p.slow, p.terse, p.class = q.Slow(), q.Compact, admission.Classify(q.Op, q.Closing)
 	switch {
 	case len(q.Body) > maxBody(q.Op):
@@ -295,6 +301,7 @@ func (p *piped) admit(q *api.PipedRequest, bytes int, payer *payers) (err error)
 	p.request = api.Request{
 		Op: p.op, Body: q.Body, MinSize: kt.Size(q.MinSize), Nonce: q.Nonce, WantsOutcome: q.WantsOutcome,
 		Closing: q.Closing, ThenSearch: q.ThenSearch && q.Op == api.OpUpdate, Short: q.Short, Crossing: q.Crossing,
+		Within: terms.Within, Attempt: terms.Attempt, Direct: terms.Direct,
 	}
 	switch p.held = q.Signatures; q.Op {
 	case api.OpSearch:
@@ -383,6 +390,9 @@ func (p *piped) answer(ctx context.Context, call rpc.Call) {
 	buffers := newExchange(p.route, &p.exchanges, nil)
 	defer buffers.Close()
 	started := time.Since(p.began)
+	if p.request.Within > 0 {
+		p.request.Within = max(p.request.Within-started, time.Millisecond)
+	}
 	reply, err := p.ask(ctx, buffers.out)
 	took := time.Since(p.began)
 	if isSlow(p.class, took) {

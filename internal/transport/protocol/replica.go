@@ -84,6 +84,12 @@ func (q *Question) Code(c *wire.Codec) {
 		q.Fence.Code(c)
 		q.TokenKey.Code(c)
 	}
+	if !c.Reading() || c.Unread() > 0 { // release 0.7.0 ends here
+		terms := api.AppendTerms(nil, &q.Request)
+		if c.Bytes(&terms); c.Reading() {
+			api.CutTerms(terms, &q.Request)
+		}
+	}
 }
 
 // ErrNeedsSignature refuses a Question that lacks the signature of a head which is not among the holder's latest.

@@ -59,6 +59,8 @@ type Client struct {
 	MaxAnswer uint32
 	// Hello, if it is set likewise, returns a connection's first frame for the protocol that TLS has agreed. Otherwise that is the method.
 	Hello func(protocol string) string
+	// Leads, if it is set likewise, names the protocol in which each request starts with its Manner.Lead.
+	Leads string
 	// Decoder, if it is set likewise, returns a function for each connection. Every answer passes through that in the order of
 	// arrival, even one to a call that was given up.
 	Decoder func() func(answer []byte) []byte
@@ -188,6 +190,8 @@ type Manner struct {
 	Afresh bool
 	// Progress, if set, is called as a long answer arrives, and the limit then starts again. It must not block.
 	Progress func()
+	// Lead is left out unless the connection speaks Client.Leads.
+	Lead []byte
 
 	apart bool // it takes a connection that no other method uses
 }
@@ -347,7 +351,7 @@ func (c *Client) dial(to destination) (*session, error) {
 	}
 	s := &session{stream: newStream(conn, new(tally), 0, c.Gather > 0), client: c, calls: map[uint32]*waiter{}, credentials: credentials, peer: peer}
 	s.quick, s.slow = newPace(c.Gather), newPace(slowHold*c.Gather)
-	if c.Decoder != nil {
+	if s.leads = protocol == c.Leads; c.Decoder != nil {
 		s.decode = c.Decoder()
 	}
 	hello := to.lane

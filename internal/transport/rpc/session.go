@@ -34,6 +34,7 @@ type session struct {
 	*stream
 	client *Client
 	decode func([]byte) []byte // see Client.Decoder
+	leads  bool                // see Client.Leads
 
 	credentials *pki.Credentials // that it was opened with, if its TLS is mutual
 	peer        []*x509.Certificate
@@ -145,6 +146,9 @@ func (s *session) call(ctx context.Context, w *waiter, request []byte) ([]byte, 
 	f := frame{kind: kindRequest, call: call, payload: request}
 	if s.shared {
 		f.method = w.method
+	}
+	if s.leads {
+		f.lead = w.Lead
 	}
 	s.send(f, max(hold, ride))
 	f, err := s.await(ctx, w)
