@@ -2,7 +2,6 @@ package lookup
 
 import (
 	"context"
-	"encoding/binary"
 	"maps"
 	"slices"
 	"sync"
@@ -124,16 +123,11 @@ func (h *holdings) holders(q *query.Query) (lookupServers, replicas []string) {
 	return now.others[partition], now.place.HolderNames(partition)
 }
 
-// mostStandIns is how many other servers may be asked in place of a label's holders.
-const mostStandIns = 4
-
-// standIns implements route.Options.StandIns.
-func (h *holdings) standIns(q *query.Query) []string {
-	others := h.current().everyOther
-	if len(others) <= mostStandIns {
-		return others
-	}
-	return others[binary.BigEndian.Uint32(q.Hash[4:])%uint32(len(others)-mostStandIns+1):][:mostStandIns]
+// handsOver implements route.Options.HandsOver.
+func (h *holdings) handsOver(q *query.Query) bool {
+	now := h.current()
+	p := now.place.Log.PartitionBits.OfLabel(q.Hash)
+	return slices.ContainsFunc(now.peers[p], func(n *layout.Node) bool { return !slices.Contains(now.holders[p], n) })
 }
 
 // peers returns the other lookup servers that hold a partition's records.

@@ -98,7 +98,7 @@ func New(env *role.Env, o Options) (*Server, error) {
 		Configuration: config, Follower: s.follower, Read: read.New(env.Logger, config, s.follower, held, cacheBytes),
 		Placement: o.Placement,
 		Peers:     held.cell.Peers(), Holds: held.holds, Holders: held.holders, MirrorsHistory: held.KeepsAll,
-		StandIns: held.standIns, Borrow: held.borrowAhead,
+		HandsOver: held.handsOver, Borrow: held.borrowAhead,
 	})
 	protocol.Ask.HandleFrom(env.Mux, s.router.ServeAsk)
 	purge.Call.Handle(env.Mux, held.servePurge) // first, since a server that has only the next is taken for one of 0.6.0

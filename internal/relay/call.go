@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -9,6 +10,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/serve/query"
+	"keyferry.example/keyferry/internal/transport/peer"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/internal/transport/token"
 	"keyferry.example/keyferry/kt"
@@ -26,8 +28,11 @@ type call struct {
 	// vouched says that the edge has checked all that the phone's token limits, so that its own token may stand in.
 	vouched bool
 
-	class   class
-	outcome atomic.Pointer[outcome] // the first of a call and its hedge
+	class    class
+	began    time.Duration // the uptime at which a lookup was first sent
+	attempts atomic.Uint32
+	refused  atomic.Bool             // a server has refused the lookup, for a cause that another may not have
+	outcome  atomic.Pointer[outcome] // the first of a call and its hedge
 	// partial is the last answer to a batch of which the server could not do its part. It stands if no other server does better.
 	partial *outcome
 	// refusers are the servers that have refused the phone's token.
@@ -39,7 +44,6 @@ type call struct {
 		hash    epoch.LabelHash
 		tiers   tierRoom
 		shares  [1]rpc.Share
-		taken   atomic.Bool
 		attempt attempt
 	}
 }
@@ -60,6 +64,8 @@ type outcome struct {
 var (
 	// errNoServer keeps the servers' addresses from phones.
 	errNoServer = api.Errorf(api.Unavailable, "no server answered this edge")
+	// errNoLoan has no reason, which would have every other server asked for nothing.
+	errNoLoan   = api.Errorf(api.Unavailable, "no server that holds the label answers, and none lends its record")
 	errOwnToken = api.Errorf(api.Unavailable, "a server has refused this edge's own token")
 )
 
@@ -70,7 +76,7 @@ const mostRefusers = 3
 func passedOn(q *api.Request, pass *token.Pass) api.Request {
 	own := api.Request{
 		Op: q.Op, Body: q.Body, MinSize: q.MinSize, Closing: q.Closing, Nonce: q.Nonce, ThenSearch: q.ThenSearch, Crossing: q.Crossing,
-		Short: q.Short, WantsOutcome: q.WantsOutcome, Progress: q.Progress, Received: q.Received, Room: q.Room,
+		Short: q.Short, WantsOutcome: q.WantsOutcome, Progress: q.Progress, Received: q.Received, Room: q.Room, Within: q.Within,
 		Anonymous: pass == nil, // beside a token, a stranger's request would be charged to it, and a phone's tied to it
 	}
 	if pass != nil {
@@ -127,18 +133,19 @@ func (c *call) include(q *query.Query) {
 	}
 }
 
-// forward has a server answer the call, and another if the first is late or fails.
+// forward has a server answer the call, and another if the first is silent or fails.
 //
 // A server that refuses the phone's token may only lack its key. It has saved nothing, so even an update goes to another.
 // It is not judged by that refusal, or a token at the end of its life could have every server passed over.
 func (c *call) forward(ctx context.Context) (*api.Reply, error) {
 	c.class = classify(c.traits)
-	hedge := c.isHedged()
-	least, cost := c.hedgeTerms()
+	c.began = c.Host.Uptime()
+	least := c.LeastHedge
+	if c.table.Load().trails && !c.popular { // another holder would only have to fetch the label's trails too
+		least = max(least, peer.ColdWait)
+	}
 	for {
-		err := c.peers().Scatter(ctx, rpc.Job{
-			Patience: patiences[c.class], Split: c.choose, Call: c.send, Hedge: hedge, LeastHedge: least, HedgeCost: cost, HedgeAbroad: hedge && c.Region != "",
-		})
+		err := c.peers().Scatter(ctx, rpc.Job{Patience: patiences[c.class], Split: c.choose, Call: c.send, Hedge: c.isHedged(), LeastHedge: least})
 		c.outcome.CompareAndSwap(nil, c.partial)
 		first := c.outcome.Load()
 		if first == nil || !api.Is(first.err, api.Unauthenticated) || len(c.refusers)+1 >= min(mostRefusers, len(c.table.Load().servers)) {
@@ -163,32 +170,12 @@ func (r *Relay) result(ctx context.Context, first *outcome, err error) (*api.Rep
 
 func (c *call) isHedged() bool { return c.class == lookupClass || c.class == aheadClass }
 
-const (
-	// missWait outlasts a lookup that fetches its trails. Another holder would only have to fetch them too.
-	missWait = 40 * time.Millisecond
-	// missCost is as how many lookups such a hedge counts. It takes a call for each trail, so hedging a tenth of the lookups
-	// of servers that are all busy could double their load.
-	missCost = 4
-)
-
-// hedgeTerms returns the rpc.Job's LeastHedge and HedgeCost.
-func (c *call) hedgeTerms() (least time.Duration, cost int) {
-	if c.table.Load().trails && !c.popular {
-		return max(c.LeastHedge, missWait), missCost
-	}
-	return c.LeastHedge, 1
-}
-
 func (c *call) peers() *rpc.Peers {
 	if c.class == updateClass {
 		return &c.writers
 	}
 	return &c.readers
 }
-
-// hungLimits is for the classes that cannot afford to probe a server: an update has one attempt, and each of monitoring's
-// lasts ten seconds. They pass over the servers that reads have found dead, late, or slower than this.
-var hungLimits = [classCount]time.Duration{updateClass: 250 * time.Millisecond, monitorClass: 1500 * time.Millisecond}
 
 // choose implements rpc.Job.Split.
 func (c *call) choose(_ []int, tried []string) []rpc.Share {
@@ -197,16 +184,14 @@ func (c *call) choose(_ []int, tried []string) []rpc.Share {
 		places = &c.ahead[c.class]
 	}
 	tiers := c.tiers(c.hash, c.held, c.popular, places, &c.room.tiers)
-	if hung := hungLimits[c.class]; hung > 0 {
-		var lagging []string
-		for _, url := range tiers[len(tiers)-1].Nodes {
-			if c.readers.Lags(url, hung) {
-				lagging = append(lagging, url)
-			}
+	passed := c.passedOver(c.hash, tiers[0].Nodes)
+	if c.class == lookupClass && c.hash != nil && len(tried) == 0 {
+		if stretch := c.spread(c.hash, c.popular); stretch != nil {
+			tiers = slices.Insert(tiers, 0, rpc.Tier{Nodes: stretch, Class: places})
 		}
-		tried = append(lagging, tried...) // if no other is left, these go before a server that has just failed this call
 	}
-	share := c.peers().Choose(append(slices.Clip(tried), c.refusers...), tiers...)
+	// If no other is left, the servers that are passed over go before one that has just failed this call.
+	share := c.peers().Choose(slices.Concat(passed, tried, c.refusers), tiers...)
 	share.Preferred = false // a server that fails promptly may have tried its peers or saved an update, so every attempt counts
 	return append(c.room.shares[:0], share)
 }
@@ -214,13 +199,19 @@ func (c *call) choose(_ []int, tried []string) []rpc.Share {
 // send implements rpc.Job.Call.
 func (c *call) send(ctx context.Context, s *rpc.Share, limit time.Duration) error {
 	a, vouched := &c.room.attempt, c.vouched && c.renewed.Load() != nil
-	if c.room.taken.Swap(true) {
+	number := c.attempts.Add(1)
+	if number > 1 {
 		a = &attempt{request: c.request}
 		a.request.Room = nil // the first attempt may still write there
 	} else {
 		a.request = c.request
 	}
 	request := &a.request
+	sent := c.Host.Uptime()
+	request.Attempt, request.Direct = uint8(number), c.class == lookupClass && c.table.Load().mirrors && !c.absences.has(s.Node)
+	if c.isHedged() {
+		request.Within = max(min(cmp.Or(request.Within, lookupLife), lookupLife)-(sent-c.began), leastLife)
+	}
 	if vouched {
 		request.Token = c.OwnToken()
 	}
@@ -231,6 +222,8 @@ func (c *call) send(ctx context.Context, s *rpc.Share, limit time.Duration) erro
 	reply, err := c.Send(ctx, s.Node, request, limit)
 	if err == nil {
 		c.noteContact(s.Node)
+	} else if c.showsAbsence(ctx, s.Node, err, c.Host.Uptime()-sent >= limit) {
+		c.suspect(s.Node)
 	}
 	switch {
 	case err == nil && request.Op == api.OpBatch: // which is never hedged
@@ -244,12 +237,12 @@ func (c *call) send(ctx context.Context, s *rpc.Share, limit time.Duration) erro
 		c.renewed.Store(nil)
 		return errOwnToken
 	case c.traits.ahead && api.Is(err, api.Behind): // no server is blamed for a head that the phone may have made up
-	case api.ReasonOf(err) == api.NotHeld: // the server has asked its peers already
 	case api.ReasonOf(err) == api.UnknownPath: // its files lack the log, or another log has its address
 		return errNoServer
-	case api.Is(err, api.Behind) && c.class == lookupClass:
-		c.readers.Late(s.Node)
-		return err
+	case api.ReasonOf(err) == api.NotHeld && !request.Direct: // the server has asked its peers already
+	case c.class == lookupClass && mayDifferElsewhere(err) && c.refused.Swap(true): // a lookup is repeated once
+	case api.ReasonOf(err) == api.NotHeld:
+		return errNoLoan
 	case api.AsError(err).Code.Temporary():
 		return err
 	}
@@ -258,6 +251,23 @@ func (c *call) send(ctx context.Context, s *rpc.Share, limit time.Duration) erro
 		c.request.Received(a.received)
 	}
 	return nil
+}
+
+// mayDifferElsewhere reports whether a server has refused a request for a cause of its own, other than load.
+func mayDifferElsewhere(err error) bool {
+	return rpc.Answered(err) && !api.IsLeaderless(err) && (api.Is(err, api.Unavailable) || api.Is(err, api.Behind))
+}
+
+// showsAbsence reports whether a call's failure suggests that its server is down, behind or loading. One that is only busy
+// may be too late for a call, but it answers others meanwhile.
+func (c *call) showsAbsence(ctx context.Context, server string, err error, timedOut bool) bool {
+	switch {
+	case ctx.Err() != nil:
+		return c.readers.Silent(server)
+	case !rpc.Answered(err):
+		return !timedOut || !c.readers.Heard(server)
+	}
+	return c.class == lookupClass && mayDifferElsewhere(err) && api.ReasonOf(err) != api.NotHeld
 }
 
 // noteHead takes account of the head in a server's answer, given the size that was due when the edge asked.
@@ -271,7 +281,7 @@ func (c *call) noteHead(server string, reply *api.Reply, due kt.Size) {
 		size = kt.UnverifiedSize(reply.Body)
 	}
 	if c.sawHead(size); size > 0 && size < due && c.class == lookupClass {
-		c.readers.Late(server)
+		c.suspect(server)
 	}
 }
 

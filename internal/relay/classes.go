@@ -61,7 +61,10 @@ func isAnonymous(op api.Op) bool { return op == api.OpDistinguished || op == api
 // SearchLimit bounds each attempt at a search. A hedge overtakes a silent server long before that.
 const SearchLimit = 2 * time.Second
 
-// patiences has each class's attempts.
+// lookupLife is how long a near phone waits for a lookup. A server's queue may hold one for what is left of that, or else for leastLife.
+const lookupLife, leastLife = 750 * time.Millisecond, 100 * time.Millisecond
+
+// patiences has each class's attempts. A lookup makes its third only if some server did not answer at all.
 var patiences = [classCount]rpc.Patience{
 	lookupClass:    {SearchLimit, SearchLimit, SearchLimit},
 	aheadClass:     {SearchLimit, SearchLimit},

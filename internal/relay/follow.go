@@ -30,7 +30,7 @@ const (
 // Run follows the cluster until ctx ends. It asks the seeds even while its logs' own servers answer, because
 // those may have been removed, and would then never tell of the servers that replace them.
 func (r *Relay) Run(ctx context.Context) {
-	r.poll(ctx, "", func(turn int) (url string, more bool) { return inTurn(r.nextAndSeeds(), turn), true }, func() {})
+	r.poll(ctx, "", func(turn int) (url string, more bool) { return inTurn(r.nextAndSeeds(), turn), true }, func(string, error) {})
 }
 
 // nextAndSeeds returns the seeds, and each log's Shares.Next.
@@ -68,7 +68,11 @@ func (r *Relay) trusted() *view {
 func (r *Relay) follow(ctx context.Context, l *log) {
 	r.poll(ctx, l.name, func(turn int) (url string, more bool) {
 		return inTurn(l.table.Load().servers, turn), r.trusted().logs[l.name] == l
-	}, func() { l.asked.Store(true) })
+	}, func(url string, err error) {
+		if l.asked.Store(true); errors.Is(err, errNotReady) || errors.Is(err, errSilent) {
+			l.suspect(url)
+		}
+	})
 }
 
 // inTurn returns each server once in as many turns as there are servers. It strides through the list, because
@@ -90,7 +94,7 @@ func coprime(a, b int) bool {
 }
 
 // poll asks for routes at each URL that next gives. It logs only a lasting failure, and only once.
-func (r *Relay) poll(ctx context.Context, log string, next func(turn int) (url string, more bool), asked func()) {
+func (r *Relay) poll(ctx context.Context, log string, next func(turn int) (url string, more bool), asked func(url string, err error)) {
 	const hurried = 10
 	for turn, failures := int(r.Order), 0; ; turn++ {
 		trust := r.trust.Load() // first, since next may give a URL from before a Relearn
@@ -103,7 +107,7 @@ func (r *Relay) poll(ctx context.Context, log string, next func(turn int) (url s
 			shed = r.untoldShed()
 		}
 		err := r.askRoutes(ctx, url, trust, shed)
-		asked()
+		asked(url, err)
 		pause := pollPeriod
 		switch failures++; {
 		case err == nil:
@@ -120,6 +124,7 @@ func (r *Relay) poll(ctx context.Context, log string, next func(turn int) (url s
 }
 
 var (
+	errSilent   = errors.New("the server did not answer")
 	errNotReady = errors.New("the server is not ready")
 	errDistrust = errors.New("the edge's authorities changed while the server answered")
 	errNoLog    = errors.New("the server serves no log at that URL")
@@ -133,9 +138,10 @@ func (r *Relay) askRoutes(ctx context.Context, url string, trust, shed uint64) e
 	body, _ := json.Marshal(routesRequest{r.trusted().Revision, shed}) // numbers always encode
 	asked := instant{r.Host.Uptime(), r.Host.Now()}
 	reply, err := r.Send(ctx, url, &api.Request{Op: api.OpRoutes, Body: body, Token: own}, pollLimit)
-	if rpc.Answered(err) {
-		defer r.noteContact(url) // after the adoption, which may show that this is the registrar
+	if !rpc.Answered(err) {
+		return fmt.Errorf("%w: %w", errSilent, err)
 	}
+	defer r.noteContact(url) // after the adoption, which may show that this is the registrar
 	if err != nil {
 		return err
 	}
@@ -224,7 +230,7 @@ func (r *Relay) adopt(ctx context.Context, c *Cluster) error {
 		}
 		l := before.logs[shares.Name]
 		if l == nil || l.id != config.Hash() {
-			l = newLog(r, shares.Name, config)
+			l = newLog(ctx, r, shares.Name, config)
 			l.asked.Store(r.view.Load().logs[shares.Name] != nil) // or a new file would make all edges unready at once
 		}
 		next.logs[shares.Name] = l

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"context"
 	"encoding/binary"
 	"slices"
 	"sync/atomic"
@@ -29,6 +30,8 @@ type log struct {
 	turn      atomic.Uint32 // spreads the requests that any server can answer
 	recent    route.RecentLabels
 	demand    demand
+	absences  absences
+	ctx       context.Context // ends with the relay
 
 	// An update's wait and its failure say little of how its server reads, so the two are judged apart.
 	readers, writers rpc.Peers
@@ -41,8 +44,8 @@ type instant struct {
 	wall   time.Time
 }
 
-func newLog(r *Relay, name string, config *kt.Configuration) *log {
-	l := &log{Relay: r, name: name, config: config, id: config.Hash()}
+func newLog(ctx context.Context, r *Relay, name string, config *kt.Configuration) *log {
+	l := &log{Relay: r, ctx: ctx, name: name, config: config, id: config.Hash()}
 	l.readers.Host, l.writers.Host = r.Host, r.Host
 	if r.Region != "" {
 		l.readers.Distant, l.writers.Distant = l.distant, l.distant
@@ -107,6 +110,7 @@ type table struct {
 	holders [][]string // by partition
 	trails  bool       // see Shares.Trails
 	borrows bool       // see Shares.Borrows
+	mirrors bool       // see Shares.Mirrors
 }
 
 // ring is a list twice over, so that each rotation of the list is a slice of it.
@@ -120,7 +124,7 @@ func (r ring) from(n uint32) []string {
 }
 
 func newTable(s *Shares) *table {
-	t := &table{bits: s.PartitionBits, regions: map[string]string{}, trails: s.Trails, borrows: s.Borrows}
+	t := &table{bits: s.PartitionBits, regions: map[string]string{}, trails: s.Trails, borrows: s.Borrows, mirrors: s.Mirrors}
 	for _, server := range s.Servers {
 		t.servers, t.regions[server.URL] = append(t.servers, server.URL), server.Region
 	}
@@ -145,16 +149,12 @@ func (l *log) anyServer(held kt.Size) uint32 {
 	return l.turn.Add(1)
 }
 
-// tiers returns the servers to ask about a label, the preferred first. Its holders answer with no further call. When they
-// are slow or late, any other server stands in: it borrows the label's record, or passes the request on. The hash is nil for a request that every server can answer.
+// tiers returns the servers to ask about a label, the preferred first: its holders, and behind them all the others, which stand in
+// while the holders are down. The hash is nil for a request that every server can answer.
 //
 // Every edge prefers the same holder, so that only one server caches the label, and checks its owner's token. Only for a
-// popular label do edges prefer different holders. A lookup prefers another holder to one whose window is full.
-//
-// Where servers cache trails, any other lookup leaves its first holder only once that is much slower than the rest. If it went to whichever
-// was a little quicker, each holder would cache every label, and the misses would make all of them slow. And such a log's lookups never spill
-// past the holders. Any other server would only pass them back, at twice the cost and outside the edge's window.
-// But a label with more lookups than its holders could bear goes round a stretch of servers, which borrow its record.
+// popular label do edges prefer different holders. A lookup prefers another holder to one whose window is full, unless
+// servers cache trails. There each holder would come to cache every label, and the misses would make all of them slow.
 func (l *log) tiers(hash *epoch.LabelHash, held kt.Size, popular bool, class *rpc.Class, room *tierRoom) []rpc.Tier {
 	t := l.table.Load()
 	if hash == nil {
@@ -166,21 +166,29 @@ func (l *log) tiers(hash *epoch.LabelHash, held kt.Size, popular bool, class *rp
 	}
 	holders := route.AppendPreferred(room.holders[:0], t.holders[t.bits.OfLabel(*hash)], t.bits, hash, shift)
 	others := rpc.Tier{Nodes: t.all.from(binary.BigEndian.Uint32(hash[4:]) + uint32(l.Order)), Class: class}
-	if class.Timed && t.borrows {
-		if wide := widthFor(l.demand.note(hash, l.Host.Uptime()), len(t.servers), len(holders)); wide > 0 && popular {
-			first := binary.BigEndian.Uint32(hash[4:])>>1 + l.turn.Add(1)%uint32(wide)
-			return append(room.tiers[:0], rpc.Tier{Nodes: t.all.from(first)[:min(wide, 4)], Class: class}, rpc.Tier{Nodes: holders, Class: class}, others)
-		}
-	}
-	spills := !class.Timed || !t.trails
-	if !spills && !popular && len(holders) > 1 {
-		return append(room.tiers[:0], rpc.Tier{Nodes: holders[:1], Class: class, Spills: true}, rpc.Tier{Nodes: holders[1:], Class: class}, others)
-	}
-	if class.Timed && l.Full != nil {
+	warm := class.Timed && t.trails && !popular
+	if class.Timed && !warm && l.Full != nil {
 		first := max(slices.IndexFunc(holders, func(url string) bool { return !l.Full(url) }), 0)
 		holders[0], holders[first] = holders[first], holders[0]
 	}
-	return append(room.tiers[:0], rpc.Tier{Nodes: holders, Class: class, Spills: spills}, others)
+	return append(room.tiers[:0], rpc.Tier{Nodes: holders, Class: class, Warm: warm}, others)
+}
+
+// spread counts a lookup. If its label has more than the holders could bear, it returns a few of a stretch of servers, which borrow the record.
+func (l *log) spread(hash *epoch.LabelHash, popular bool) []string {
+	t := l.table.Load()
+	if !t.borrows && !t.mirrors {
+		return nil
+	}
+	share := l.demand.note(hash, l.Host.Uptime())
+	if t.mirrors { // whose lenders are the voters
+		share /= 2
+	}
+	wide := widthFor(share, len(t.servers), len(t.holders[t.bits.OfLabel(*hash)]))
+	if wide == 0 || !popular {
+		return nil
+	}
+	return t.all.from(binary.BigEndian.Uint32(hash[4:])>>1 + l.turn.Add(1)%uint32(wide))[:min(wide, 4)]
 }
 
 // tierRoom is the memory for one result of tiers.

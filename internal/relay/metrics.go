@@ -6,8 +6,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-
-	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
 // SharedAnswers is the name of the metric that counts the requests for what an edge keeps. Its label "kind" is "seal",
@@ -23,8 +21,8 @@ type hitRate struct{ hits, misses prometheus.Counter }
 var (
 	routesAge = prometheus.NewDesc("keyferry_edge_routes_age_seconds",
 		"Time since a ready server of the log gave routes. Past 30 s the edge passes every token and request on.", []string{"log"}, nil)
-	serverSlow = prometheus.NewDesc("keyferry_edge_server_slow", "1 if the edge's latest reads from the server took over 100 ms, or were given up.", []string{"log", "server"}, nil)
-	serverUp   = prometheus.NewDesc("keyferry_edge_server_up", "0 if the edge's last read from the server failed.", []string{"log", "server"}, nil)
+	serverSlow = prometheus.NewDesc("keyferry_edge_server_slow", "1 if the edge's latest reads from the server took over 100 ms, or the edge passes it over.", []string{"log", "server"}, nil)
+	serverUp   = prometheus.NewDesc("keyferry_edge_server_up", "0 while the edge passes the server over as down, behind or loading.", []string{"log", "server"}, nil)
 )
 
 func newMetrics(r *Relay) *metrics {
@@ -55,10 +53,10 @@ func (r *Relay) collectLogs(metrics chan<- prometheus.Metric) {
 		metrics <- prometheus.MustNewConstMetric(routesAge, prometheus.GaugeValue, l.age().Seconds(), l.name)
 		for _, url := range l.table.Load().servers {
 			up, slow := 1.0, 0.0
-			if l.readers.Slower(url, rpc.AnyWait) {
+			if l.absences.has(url) {
 				up = 0
 			}
-			if l.readers.Lags(url, slowRead) {
+			if up == 0 || l.readers.Slower(url, slowRead) {
 				slow = 1
 			}
 			metrics <- prometheus.MustNewConstMetric(serverSlow, prometheus.GaugeValue, slow, l.name, url)

@@ -68,6 +68,8 @@ type Shares struct {
 	Trails bool `json:"trails,omitempty"`
 	// Borrows says that each of those servers borrows the record of a label that it is often asked about, and answers by itself.
 	Borrows bool `json:"borrows,omitempty"`
+	// Mirrors says that the servers are lookup servers. Each has every leaf, and so can answer any lookup with a borrowed record.
+	Mirrors bool `json:"mirrors,omitempty"`
 	// Next has the URLs of a few servers that become entrances if these are removed. A removed server never learns of that
 	// revision, so an edge must hear of it from another.
 	Next []string `json:"next,omitempty"`
@@ -100,7 +102,7 @@ func sharesOf(l *layout.Log) Shares {
 	for _, n := range servers {
 		s.Servers = append(s.Servers, Server{URL: n.URL(), Region: n.Region})
 	}
-	if len(l.Lookups) > 0 {
+	if s.Mirrors = len(l.Lookups) > 0; s.Mirrors {
 		next := layout.AcrossRegions(layout.ReplicasOf(l.LookupCells()))
 		s.Next = layout.URLs(next[:min(len(next), layout.MaxURLs)])
 	}

@@ -13,7 +13,6 @@ import (
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/relay"
 	"keyferry.example/keyferry/internal/transport/token"
-	"keyferry.example/keyferry/kt"
 )
 
 // startCells has three cells of two replicas answer in place of the lookup servers.
@@ -90,11 +89,7 @@ func TestLookupsStayWithHoldersThatAreAllSlow(t *testing.T) {
 	}
 	answered, strays := len(w.load(3000)), 0
 	for _, call := range w.calls {
-		search, err := kt.ParseSearchRequest(call.Body)
-		if err != nil {
-			t.Fatal(err)
-		}
-		if theirs := epoch.Bits(4).OfLabel(placement.Hash(search.Label)) < 8; theirs != slices.Contains(slow, call.url) {
+		if theirs := epoch.Bits(4).OfLabel(placement.Hash([]byte(labelOf(t, call)))) < 8; theirs != slices.Contains(slow, call.url) {
 			strays++
 		}
 	}

@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -43,6 +44,7 @@ type world struct {
 	sealed   bool
 	unready  bool
 	delays   map[string]time.Duration // by URL, in place of a millisecond
+	behind   map[string]int           // by URL, how many heads its routes lack
 	refuse   func(url string, request *api.Request) error
 	damaging []string // the URLs of the servers that give damaged closings and comparisons
 	full     []string // the URLs of the servers whose windows are full
@@ -129,12 +131,12 @@ func (w *world) send(ctx context.Context, url string, q *api.Request, limit time
 		return &api.Reply{Body: api.AppendShortBatch(nil, nil, []api.BatchResult{{Err: refusal}}), Short: true}, nil
 	}
 	reply, err := w.serve(name, q)
-	if last := w.removed[url]; err == nil && last != nil && q.Op == api.OpRoutes {
+	if last := w.removed[url]; err == nil && (last != nil || w.behind[url] > 0) && q.Op == api.OpRoutes {
 		var routes relay.Routes
 		if err := json.Unmarshal(reply.Body, &routes); err != nil {
 			return nil, err
 		}
-		routes.Cluster = last
+		routes.Cluster, routes.Size = cmp.Or(last, routes.Cluster), routes.Size-kt.Size(w.behind[url])
 		reply.Body, err = json.Marshal(routes)
 	}
 	if err == nil && slices.Contains(w.damaging, url) && (q.Op == api.OpOwnerClose || q.Op == api.OpDistinguished) {
@@ -217,6 +219,14 @@ func (w *world) load(lookups int) (waits []time.Duration) {
 	w.Sleep(7 * time.Second)
 	slices.Sort(waits)
 	return waits
+}
+
+func labelOf(t *testing.T, call sent) string {
+	search, err := kt.ParseSearchRequest(call.Body)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(search.Label)
 }
 
 func (w *world) callsTo(url string) (n int) {

@@ -49,7 +49,7 @@ func (x *request) forward(ctx context.Context, away []int) {
 		if x.view != nil { // a holder's patience is too short to ask for the fence, if the leader is far away. Failing this, it tries.
 			x.Read.Pin(ctx, x.view, &x.question, &first.Query)
 		}
-		job.Call, job.Hedge = x.passOn(first), first.IsLoneSearch() && !first.Search.Version.Set
+		job.Call, job.Hedge = x.passOn(first), first.IsLoneSearch() && !first.Search.Version.Set && first.Attempt <= 1
 	}
 	if first.Remote = true; first.Writes() {
 		x.forwardUpdate(ctx, first, job)
@@ -90,15 +90,11 @@ func (r *Router) choose(it *item, to placing, tried []string) rpc.Share {
 	case to == replicas && r.isLookupServer():
 		return r.Peers.Choose(tried, voters)
 	}
-	holders := rpc.Tier{Nodes: servers, Class: r.classes.peers.of(q), Spills: r.mayBorrow(q)}
-	switch {
-	case !holders.Spills:
-		return r.Peers.Choose(tried, holders, voters)
-	case it.obstacle == notHeld:
+	holders := rpc.Tier{Nodes: servers, Class: r.classes.peers.of(q)}
+	if r.mayBorrow(q) && it.obstacle == notHeld {
 		return r.Peers.Choose(tried, holders, rpc.Tier{Nodes: r.self, Class: holders.Class}, voters)
-	default:
-		return r.Peers.Choose(tried, holders, rpc.Tier{Nodes: r.StandIns(q), Class: holders.Class}, voters)
 	}
+	return r.Peers.Choose(tried, holders, voters)
 }
 
 // fail implements rpc.Job.Fail. A late server's own refusal stands, which sends the phone to another at once.
@@ -116,6 +112,10 @@ func (x *request) passOn(it *item) func(context.Context, *rpc.Share, time.Durati
 	question := x.question
 	question.Here = true
 	return func(ctx context.Context, s *rpc.Share, limit time.Duration) error {
+		question := question
+		if it.IsLoneSearch() { // a holder that is full must say so before it is taken for dead
+			question.Request.Within = min(cmp.Or(it.Within, limit), limit*3/4)
+		}
 		answer, err := x.ask(ctx, s.Node, question, limit)
 		if api.Is(err, api.Behind) && it.AsksCurrent() && x.view != nil && s.Node != x.env.Self.Name { // without a view, the head may be made up
 			x.Peers.Late(s.Node)

@@ -18,6 +18,7 @@ type situation struct {
 	obstacle     obstacle
 	lookupServer bool // this server is one
 	passedOn     bool // another server sent the query here, and will try elsewhere itself
+	direct       bool // an edge sent the query here, and will try another lookup server itself
 	writes       bool
 }
 
@@ -40,6 +41,8 @@ func place(s situation) placing {
 		return refuse
 	case !s.lookupServer, s.writes, s.obstacle == lacking:
 		return replicas
+	case s.direct:
+		return refuse
 	default:
 		return lookupServers
 	}

@@ -32,6 +32,14 @@ func TestPlace(t *testing.T) {
 	}
 }
 
+func TestAnEdgesLookupTakesNoSecondHopAmongLookupServers(t *testing.T) {
+	for obstacle, want := range map[obstacle]placing{none: here, notHeld: refuse, headless: refuse, late: refuse, lacking: replicas} {
+		if got := place(situation{obstacle: obstacle, lookupServer: true, direct: true}); got != want {
+			t.Errorf("with obstacle %d it is placed at %d, not %d", obstacle, got, want)
+		}
+	}
+}
+
 func TestObstacleIn(t *testing.T) {
 	behind := api.Errorf(api.Behind, "by one head")
 	for _, c := range []struct {

@@ -25,6 +25,7 @@ type request struct {
 	question protocol.Question
 	view     *follow.View // nil while the server is headless
 	items    []item
+	direct   bool   // see api.Request.Direct
 	out      []byte // to which a lone item's reply is appended
 
 	// Only a batch uses these.
@@ -65,7 +66,7 @@ func (x *request) parse(ctx context.Context, grant *query.Grant) (open []int, er
 // isHeadless reports whether the request must be answered at a head of another server's. Phones know only a
 // log's lookup servers, and those may all be loading at once, so one that is loading still takes their requests.
 func (x *request) isHeadless() bool {
-	return x.isLookupServer() && !x.question.Here && (x.Follower.Loading() || !x.Follower.Audits.Current())
+	return x.isLookupServer() && !x.question.Here && !x.direct && (x.Follower.Loading() || !x.Follower.Audits.Current())
 }
 
 // awaitView waits for a view that has the head which a lone query needs.
@@ -92,6 +93,7 @@ func (x *request) awaitView(ctx context.Context, it *item) (err error) {
 // answerLone takes a request that is not a batch through its stages.
 func (x *request) answerLone(ctx context.Context, out []byte) (api.Reply, error) {
 	it := &x.items[0]
+	x.direct = it.Direct && x.isFirstLookup(it) && x.mayBorrow(&it.Query) && !x.HandsOver(&it.Query)
 	if !x.isHeadless() {
 		if err := x.awaitView(ctx, it); err != nil {
 			return api.Reply{}, err
@@ -177,12 +179,12 @@ func (x *request) place(it *item) placing {
 	case it.obstacle != none:
 	case x.view == nil:
 		it.obstacle = headless
-	case !x.Holds(x.view, &it.Query) && (!x.question.Here || !x.mayBorrow(&it.Query)):
+	case !x.Holds(x.view, &it.Query) && (!x.question.Here && !x.direct || !x.mayBorrow(&it.Query)):
 		if it.Borrows = x.isFirstLookup(it) && x.BorrowsFor != nil && x.BorrowsFor(x.view, &it.Query); !it.Borrows {
 			it.obstacle = notHeld
 		}
 	}
-	return place(situation{it.obstacle, x.isLookupServer(), x.question.Here, it.Writes()})
+	return place(situation{it.obstacle, x.isLookupServer(), x.question.Here, x.direct, it.Writes()})
 }
 
 // isFirstLookup reports whether an item is a lone search for a current value, which no other server has passed on.
@@ -191,7 +193,7 @@ func (x *request) isFirstLookup(it *item) bool {
 }
 
 // mayBorrow reports whether any lookup server can answer a query, by borrowing its label's record. A server does so only for
-// a query that was passed on, if only by itself, since the label's holders answer at no cost to the voters.
+// a query whose sender has given up on the label's holders, since those answer at no cost to the voters. It may be the sender itself.
 func (r *Router) mayBorrow(q *query.Query) bool { return r.isLookupServer() && q.AsksCurrent() }
 
 // meetsObstacle notes any obstacle that showed when this server tried an item.

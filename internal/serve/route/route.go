@@ -37,8 +37,9 @@ type Options struct {
 	// Holders names the other servers that hold a query's label, the preferred first: those of the read tier, if this
 	// server is of that, and a replica in each other cell. The caller must not change the lists.
 	Holders func(*query.Query) (lookupServers, replicas []string)
-	// StandIns names a few other lookup servers, always the same for a label, that can answer its searches when its holders cannot.
-	StandIns func(*query.Query) []string
+	// HandsOver reports whether a lookup server knows of one that still holds a query's label, although the layout says otherwise.
+	// Edges go by the layout, so only a server can take the query there.
+	HandsOver func(*query.Query) bool
 	// Borrow has a lookup server begin to borrow the record for a search at a size, unless it holds that. It does not wait.
 	Borrow func(*follow.View, *query.Query, kt.Size)
 	// BorrowsFor reports whether a replica should borrow the record for a lookup whose label it does not hold, and not pass that on.
@@ -109,6 +110,7 @@ func (r *Router) ServeAsk(ctx context.Context, caller layout.Identity, question 
 	}
 	ticket := r.env.Scheduler.OpenForPeer(admission.Classify(question.Request.Op, question.Request.Closing), string(caller.Role))
 	defer ticket.Close()
+	ticket.Within(question.Request.Within)
 	if err := ticket.Hold(admission.RequestCost + len(question.Request.Body)); err != nil {
 		return nil, err
 	}

@@ -58,7 +58,7 @@ func TestFullOfMonitoringAServerPutsOffItsBatchesAndAnswersTheRest(t *testing.T)
 
 func TestAQueuedLookupTakesLittleMemoryUntilItStarts(t *testing.T) {
 	r := newRig(t, 4<<20, mirror)
-	read := r.openPipe(new(connection), "", "", func() {})
+	read := r.openPipe(new(connection), "", "", false, func() {})
 	search, queued := r.searchPayload("q"), int64(0)
 	for _, err := read(search); err == nil; _, err = read(search) {
 		queued++
@@ -74,7 +74,7 @@ func TestAPipelinesLaterTokensAreVerifiedBehindTheGate(t *testing.T) {
 	with := func(token string) []byte {
 		return (&api.PipedRequest{Op: api.OpSearch, Token: []byte(token)}).Append(nil)
 	}
-	read := r.openPipe(new(connection), "", "", func() {})
+	read := r.openPipe(new(connection), "", "", false, func() {})
 	if _, err := read(with(forged)); !api.Is(err, api.Unauthenticated) {
 		t.Errorf("a stranger's forged token got %v as it was read", err)
 	}
@@ -99,7 +99,7 @@ func TestAPipelinesLaterTokensAreVerifiedBehindTheGate(t *testing.T) {
 func TestOnePipelinesForgedTokensShutOutNoOthersNewToken(t *testing.T) {
 	r := newRig(t, 4<<20, mirror)
 	vouched := func() func(token string) error {
-		read := r.openPipe(new(connection), "", "", func() {})
+		read := r.openPipe(new(connection), "", "", false, func() {})
 		must(read(r.searchPayload("q")))
 		return func(token string) error {
 			_, err := read((&api.PipedRequest{Op: api.OpSearch, Token: []byte(token)}).Append(nil))
@@ -118,7 +118,7 @@ func TestOnePipelinesForgedTokensShutOutNoOthersNewToken(t *testing.T) {
 func TestOneTokensManyPipelinesOfForgeriesShutOutNoOtherTokensPipeline(t *testing.T) {
 	r := newRig(t, 4<<20, mirror)
 	openedBy := func(owner string) func(token string) error {
-		read := r.openPipe(new(connection), "", "", func() {})
+		read := r.openPipe(new(connection), "", "", false, func() {})
 		send := func(token string) error {
 			_, err := read((&api.PipedRequest{Op: api.OpSearch, Token: []byte(token)}).Append(nil))
 			return err
@@ -145,7 +145,7 @@ func TestPipelinesOfForgeriesShutOutNoOtherThatTheSameTokenOpened(t *testing.T) 
 	for _, op := range []api.Op{api.OpSearch, api.OpUpdate, api.OpOwnerMonitor} {
 		r := newRig(t, 64<<20, mirror)
 		vouched := func() func(token string) error {
-			read := r.openPipe(new(connection), "", "", func() {})
+			read := r.openPipe(new(connection), "", "", false, func() {})
 			must(read(r.searchPayload("q")))
 			return func(token string) error {
 				_, err := read((&api.PipedRequest{Op: op, Token: []byte(token), Body: make([]byte, 4<<10)}).Append(nil))

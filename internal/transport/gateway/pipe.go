@@ -65,7 +65,8 @@ func (g *Gateway) converse(conn net.Conn) error {
 		if err != nil {
 			return nil, err
 		}
-		return g.openPipe(pipe, pipe.ConnectionState().ServerName, name, cancel), nil
+		state := pipe.ConnectionState()
+		return g.openPipe(pipe, state.ServerName, name, state.NegotiatedProtocol == api.TimedPipelineProtocol, cancel), nil
 	})
 }
 
@@ -99,7 +100,7 @@ func (g *Gateway) checkUnsent(now time.Time) error {
 	return nil
 }
 
-func (g *Gateway) openPipe(pipe *connection, serverName, caller string, end func()) rpc.Clerk {
+func (g *Gateway) openPipe(pipe *connection, serverName, caller string, timed bool, end func()) rpc.Clerk {
 	search := g.routes[string(api.OpSearch)] // nil at the registrar, which edges ask for routes
 	var dismissal atomic.Pointer[api.Error]
 	dismiss := func(refusal *api.Error) {
@@ -108,7 +109,6 @@ func (g *Gateway) openPipe(pipe *connection, serverName, caller string, end func
 		}
 	}
 	payer, host := payers{caller: caller, latest: g.strangers}, []byte(serverName)
-	timed := pipe.ConnectionState().NegotiatedProtocol == api.TimedPipelineProtocol
 	var reading readMeter
 	return func(request []byte) (rpc.Work, error) {
 		// A flood must be read before it can be refused. That comes out of its caller's share, and the rest stays in the socket.
@@ -355,6 +355,7 @@ func (p *piped) reserve(caller, account *admission.Account, bytes int) error {
 	}
 	p.ticket = p.scheduler.Open(p.class, caller)
 	p.ticket.Assign(account)
+	p.ticket.Within(p.request.Within)
 	return p.ticket.Hold(admission.RequestCost - p.deferred() + bytes)
 }
 

@@ -38,7 +38,7 @@ func TestALoadingMountKeepsNoLongQueue(t *testing.T) {
 	defer close(h.freed)
 	loading := true
 	r := newRigOf(t, h, 1, 1<<30, mirror, func(c *Config) { c.Mount(Address{}).Loading = func() bool { return loading } })
-	read := r.openPipe(new(connection), "", "", func() {})
+	read := r.openPipe(new(connection), "", "", false, func() {})
 	if _, err := read(r.searchPayload("q")); err != nil {
 		t.Errorf("with no queue, a lookup got %v", err)
 	}
@@ -90,7 +90,7 @@ func TestAnEdgesTokenIsSoonVerifiedOnAPipelineFullOfGuests(t *testing.T) {
 	h := engrossed{freed: make(chan struct{})}
 	defer close(h.freed)
 	r := newRigOf(t, h, 1, 32<<20, mirror)
-	read := r.openPipe(new(connection), "", "", func() {})
+	read := r.openPipe(new(connection), "", "", false, func() {})
 	search := func(token string) error {
 		_, err := read((&api.PipedRequest{Op: api.OpSearch, Token: []byte(token)}).Append(nil))
 		return err

@@ -19,6 +19,8 @@ const (
 	memory = 20 * time.Millisecond
 	// slack is a difference between two peers' waits that is not worth acting on.
 	slack = 2 * time.Millisecond
+	// ColdWait outlasts a lookup at a peer that must first fetch what another has cached.
+	ColdWait = 40 * time.Millisecond
 	// A peer starts to lose calls once it takes leastRatio times as long as another, and has lost
 	// them all at mostRatio. With one threshold, every caller would leave it in the same instant.
 	leastRatio, mostRatio = 1.25, 3
@@ -60,7 +62,7 @@ type state struct {
 	queued  atomic.Int64  // bulk calls in progress
 	judged  atomic.Int64  // when failed was last set
 	timed   atomic.Int64  // when a timed call last ended
-	owes    atomic.Int64  // when the first of the timed calls began that were given up since its last answer, or zero
+	owes    atomic.Int64  // when its silence began, if a timed call has been given up since its last answer, or else zero
 	late    atomic.Int64  // until when it counts as late
 	rested  atomic.Int64  // when it may have room for those again
 }
@@ -80,13 +82,25 @@ func (s *state) expected(now time.Duration) time.Duration {
 	if late := s.late.Load(); late != 0 && int64(now) < late { // the clock is negative under synctest
 		wait = max(wait, lateWait)
 	}
-	switch {
-	case s.failed.Load():
+	if s.failed.Load() {
 		return down
-	case s.pending.Load() > 0:
-		return max(wait, now-time.Duration(s.heard.Load()))
 	}
-	return wait
+	return max(wait, s.silence(now))
+}
+
+// silence returns for how long the peer has owed answers to timed calls, and given none. Calls that were given up
+// count, or a peer whose calls are all overtaken by hedges would seem only a little slow.
+func (s *state) silence(now time.Duration) time.Duration {
+	owes := time.Duration(s.owes.Load())
+	switch pending := s.pending.Load() > 0; {
+	case owes != 0 && pending:
+		return now - owes
+	case owes != 0:
+		return time.Duration(s.timed.Load()) - owes
+	case pending:
+		return now - time.Duration(s.heard.Load())
+	}
+	return 0
 }
 
 // dueProbe counts a lost call, and reports whether the peer should have it all the same.
@@ -102,15 +116,20 @@ func (s *state) dueProbe(now time.Duration) bool {
 // So the order is the caller's preference: a fixed one keeps a connection warm, and a shuffled one
 // spreads load. A candidate that has never been timed is expected to take the usual wait.
 func (t *Table) Choose(now, usual time.Duration, candidates iter.Seq[string]) string {
-	return t.choose(now, usual, candidates, (*state).slowerThan)
+	return t.choose(now, usual, candidates, slack, (*state).slowerThan)
+}
+
+// ChooseWarm is Choose where only the first candidate has cached what the call needs. That keeps the call until it is far slower than another.
+func (t *Table) ChooseWarm(now, usual time.Duration, candidates iter.Seq[string]) string {
+	return t.choose(now, usual, candidates, ColdWait, nil)
 }
 
 // ChooseForBulk is Choose for a call that will be begun with BeginBulk. It also passes over a peer that has many of those.
 func (t *Table) ChooseForBulk(now, usual time.Duration, candidates iter.Seq[string]) string {
-	return t.choose(now, usual, candidates, (*state).fullerThan)
+	return t.choose(now, usual, candidates, slack, (*state).fullerThan)
 }
 
-func (t *Table) choose(now, usual time.Duration, candidates iter.Seq[string], yields func(first, next *state, now time.Duration) bool) string {
+func (t *Table) choose(now, usual time.Duration, candidates iter.Seq[string], slack time.Duration, yields func(first, next *state, now time.Duration) bool) string {
 	const compared = 4 // candidates that are up; a log may have a thousand
 	type option struct {
 		*state
@@ -133,7 +152,7 @@ func (t *Table) choose(now, usual time.Duration, candidates iter.Seq[string], yi
 		}
 	}
 	limit := time.Duration(float64(best)*between(leastRatio, mostRatio, now)) + slack
-	if len(options) > 1 && yields(options[0].state, options[1].state, now) {
+	if len(options) > 1 && yields != nil && yields(options[0].state, options[1].state, now) {
 		options[0], options[1] = options[1], options[0]
 	}
 	for _, o := range options {
@@ -153,18 +172,18 @@ func (t *Table) Expected(name string, now time.Duration) time.Duration {
 // Its quick answers to callers that need no recent head do not undo that.
 func (t *Table) Late(name string, now time.Duration) { t.state(name).late.Store(int64(now + lateFor)) }
 
-// Lately is Expected, with two differences. A peer whose calls have all been given up is as slow as that has gone on.
-// The waits of any other are forgotten once it has not been timed for two rounds of probes.
+// Lately is Expected, but forgets the waits of a peer that owes nothing, and has not been timed for two rounds of probes.
 func (t *Table) Lately(name string, now time.Duration) time.Duration {
 	s := t.state(name)
-	timed := time.Duration(s.timed.Load())
-	if owes := time.Duration(s.owes.Load()); owes > 0 {
-		return max(s.expected(now), timed-owes)
-	}
-	if !s.failed.Load() && s.pending.Load() == 0 && now > max(time.Duration(s.late.Load()), timed+2*probeAfter) {
+	if !s.failed.Load() && s.silence(now) == 0 && now > max(time.Duration(s.late.Load()), time.Duration(s.timed.Load())+2*probeAfter) {
 		return 0
 	}
 	return s.expected(now)
+}
+
+// Silence returns for how long a peer has answered nothing, although it has had timed calls. A peer that is merely busy goes on answering.
+func (t *Table) Silence(name string, now time.Duration) time.Duration {
+	return t.state(name).silence(now)
 }
 
 // Quiet returns how long it is since a peer last answered, or was probed, or got a timed call while it had none.
@@ -256,7 +275,7 @@ func (c Call) End(now time.Duration, outcome Outcome) {
 	s.report(now, outcome)
 	s.pending.Add(-1)
 	if s.timed.Store(int64(now)); outcome == Abandoned {
-		s.owes.CompareAndSwap(0, int64(c.began))
+		s.owes.CompareAndSwap(0, max(int64(c.began), s.heard.Load()))
 	}
 	mean := time.Duration(s.wait.Load())
 	switch {

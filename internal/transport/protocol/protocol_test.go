@@ -74,7 +74,8 @@ func addedSince(example wire.Message) []int {
 	case *Ballot:
 		return []int{len(wire.Append(nil, &example.Incarnation))}
 	case *Question:
-		return []int{len(wire.Append(wire.Append(nil, &example.Fence), &example.TokenKey))}
+		const terms = 1 + api.TermsSize
+		return []int{terms, terms + len(wire.Append(wire.Append(nil, &example.Fence), &example.TokenKey))}
 	case *Promise:
 		voters := len(wire.Append(nil, &example.Voters))
 		return []int{voters, voters + len(example.Chain), voters + len(example.Chain) + len(wire.Append(nil, &example.TokenKeys))}

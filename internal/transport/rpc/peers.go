@@ -23,28 +23,20 @@ type Peers struct {
 type Tier struct {
 	Nodes []string
 	Class *Class
-	// Spills sends the calls to the next tier while that is much quicker than all of these nodes. There must be a next tier.
-	Spills bool
+	// Warm says that only the first node caches what the calls need, so it keeps them until it is far slower than the rest.
+	Warm bool
 }
 
 // Choose returns an empty share for a node of the first tier that has one which is up and has not been tried.
-// So however slow or full a tier is, its load stays off the tiers behind it, unless it spills. Failing that, Choose
+// So however slow or full a tier is, its load stays off the tiers behind it. Failing that, Choose
 // returns to the node that was tried longest ago. If no tier has a node, as after a change of layout, the share has none either.
 func (p *Peers) Choose(tried []string, tiers ...Tier) Share {
 	for now := p.Host.Monotonic(); ; tried = tried[1:] {
 		for _, evenSilent := range [...]bool{false, true} {
 			for i, t := range tiers {
 				preferred := i < len(tiers)-1
-				node, spilt := "", false
-				if t.Spills && preferred && !evenSilent {
-					node, spilt = p.spill(now, t, tiers[i+1].Nodes, tried)
-				}
-				if !spilt {
-					node = p.chooseIn(now, t, tried, preferred && !evenSilent)
-				}
-				if node != "" {
-					spare := len(tried) > 0 && tiers[0].Spills && p.usualWait(now, tiers[1].Nodes, tiers[0].Nodes) <= spillAfter
-					return Share{Node: node, Class: t.Class, Preferred: preferred, Spills: tiers[0].Spills, Spare: spare}
+				if node := p.chooseIn(now, t, tried, preferred && !evenSilent); node != "" {
+					return Share{Node: node, Class: t.Class, Preferred: preferred}
 				}
 			}
 		}
@@ -54,71 +46,16 @@ func (p *Peers) Choose(tried []string, tiers ...Tier) Share {
 	}
 }
 
-// A tier spills while each of its nodes takes spillAfter, and spillRatio times as long as is usual in the next
-// tier. So tiers that are all busy keep their calls.
-const (
-	spillAfter    = 40 * time.Millisecond
-	spillRatio    = 4
-	spillCompared = 7
-	// No hedge overtakes a bulk call, so one is a probe only if no lookup has been for this long.
-	bulkProbeAfter = 30 * time.Second
-)
+// SilentAfter is how long a node that has calls must answer none of them, to be taken for hung and not for busy.
+const SilentAfter = 250 * time.Millisecond
 
-// spill reports whether a tier's calls go to the next tier just now. It then also returns any node that is due a probe.
-func (p *Peers) spill(now time.Duration, t Tier, next, tried []string) (probed string, spilt bool) {
-	nodes := t.Nodes
-	own := p.leastWait(now, nodes, tried)
-	if own <= spillAfter {
-		return "", false
-	}
-	limit := spillAfter + spillRatio*p.usualWait(now, next, slices.Concat(tried, nodes))
-	if own <= limit {
-		return "", false
-	}
-	for _, node := range nodes {
-		cheap := t.Class.Timed || p.table.Quiet(node, now) > bulkProbeAfter
-		if len(tried) == 0 && cheap && !p.isDistant(node) && p.table.DueProbe(node, now) { // a hedge or a retry is too late to be a probe
-			return node, true
-		}
-	}
-	return "", true
+// Silent reports whether a node has answered nothing for SilentAfter, although it has had timed calls.
+func (p *Peers) Silent(node string) bool {
+	return p.table.Silence(node, p.Host.Monotonic()) >= SilentAfter
 }
 
-// leastWait returns the least that a call would take at the near nodes which have not been tried, or AnyWait if none is up.
-func (p *Peers) leastWait(now time.Duration, nodes, tried []string) time.Duration {
-	least := AnyWait
-	for i := 0; i < len(nodes) && least > spillAfter; i++ {
-		if !slices.Contains(tried, nodes[i]) && !p.isDistant(nodes[i]) {
-			least = min(least, p.table.Lately(nodes[i], now))
-		}
-	}
-	return least
-}
-
-// usualWait returns the median wait at the first few near nodes that are up and not excluded, or AnyWait if there is none.
-// The least would not do: among servers that are all overloaded, some have always just given a quick answer.
-func (p *Peers) usualWait(now time.Duration, nodes, excluded []string) time.Duration {
-	waits := make([]time.Duration, 0, spillCompared)
-	for i := 0; i < len(nodes) && len(waits) < spillCompared; i++ {
-		if slices.Contains(excluded, nodes[i]) || p.isDistant(nodes[i]) {
-			continue
-		}
-		if wait := p.table.Lately(nodes[i], now); wait < hungAfter {
-			waits = append(waits, wait)
-		}
-	}
-	if slices.Sort(waits); len(waits) == 0 {
-		return AnyWait
-	}
-	return waits[(len(waits)-1)/2]
-}
-
-func (p *Peers) isDistant(node string) bool { return p.Distant != nil && p.Distant(node) }
-
-// Lags is Slower for a node whose calls are hedged, and so are given up long before any shows how slow it is.
-func (p *Peers) Lags(node string, limit time.Duration) bool {
-	return p.table.Lately(node, p.Host.Monotonic()) > limit
-}
+// Heard reports whether a node has ended any call within SilentAfter.
+func (p *Peers) Heard(node string) bool { return p.table.Quiet(node, p.Host.Monotonic()) < SilentAfter }
 
 // Late notes that a node lacks heads which others have.
 func (p *Peers) Late(node string) { p.table.Late(node, p.Host.Monotonic()) }
@@ -156,7 +93,10 @@ func (p *Peers) chooseIn(now time.Duration, t Tier, tried []string, onlyUp bool)
 			}
 		}
 	}
-	if t.Class == nil || t.Class.Timed {
+	switch {
+	case t.Warm:
+		return p.table.ChooseWarm(now, p.timer.Usual(), candidates)
+	case t.Class == nil || t.Class.Timed:
 		return p.table.Choose(now, p.timer.Usual(), candidates)
 	}
 	return p.table.ChooseForBulk(now, p.timer.Usual(), candidates)

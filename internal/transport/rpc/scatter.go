@@ -22,9 +22,6 @@ type Share struct {
 	Class *Class
 	// Preferred says that the node has a dearer tier behind it. If it is promptly unavailable, that costs no attempt.
 	Preferred bool
-	// Spills repeats the first tier's Spills, and Spare says that the next tier is quick. A hedge is then hedged in turn, up to mostHedges.
-	// Without Spare that needs its node to be silent, since nodes that are all overloaded would only pass the calls to each other.
-	Spills, Spare bool
 }
 
 // Job is work in pieces, each of which any of several nodes can do.
@@ -41,16 +38,11 @@ type Job struct {
 	Send func(s *Share) (wait func(limit time.Duration) error)
 	// Fail, if it is set, is told of each error that stands, and of its pieces.
 	Fail func(pieces []int, err error)
-	// Hedge also sends a share to a second node of the same Class, if the first is late.
-	// Call may then run twice at once for the same pieces.
+	// Hedge also sends a share to a second node of the same Class, if the first is late. If the class is Timed, the first must
+	// also be answering no other call, so a busy node's load is never doubled. Call may then run twice at once for the same pieces.
 	Hedge bool
 	// LeastHedge is the least wait before that, for a call that takes longer than a lookup between servers.
 	LeastHedge time.Duration
-	// HedgeCost is as how many calls a hedge counts in the class's budget, if the second node must do more work than the first.
-	HedgeCost int
-	// HedgeAbroad hedges a hedge in turn while that is in the caller's own region, whose nodes may have fallen silent together.
-	// It needs Peers.Distant.
-	HedgeAbroad bool
 }
 
 // Scatter is the one way to ask one of several nodes. It makes one call for each share, all at once, and shares the
@@ -74,8 +66,6 @@ type attempt struct {
 	wait     func(time.Duration) error // from Job.Send
 	err      error
 	hedgedTo string
-	// needsSilence allows a hedge only if the node is answering no other call either.
-	needsSilence bool
 }
 
 func (s *scatter) run(ctx context.Context, pieces []int, patience Patience, tried []string) error {
@@ -212,41 +202,42 @@ func (s *scatter) end(ctx context.Context, a *attempt, err error) {
 	a.window.leave()
 }
 
-// abroadAfter is the least wait for a hedge before that is hedged too. A distant node could hardly answer sooner.
-const abroadAfter = 100 * time.Millisecond
+const (
+	// mostHedges lets a call pass three nodes that have stalled together.
+	mostHedges = 3
+	// nextHedge is the least wait for a hedge before that is hedged too. A node in another region could hardly answer sooner.
+	nextHedge = 100 * time.Millisecond
+)
 
-// mostHedges lets a call pass three nodes that have stalled together.
-const mostHedges = 3
-
-// callHedged is call, but asks a second node too if the first is late. The first answer ends the other call.
+// callHedged is call, but asks a second node too if the first falls silent. The first answer ends the other call.
 func (s *scatter) callHedged(ctx context.Context, first *attempt, least, limit time.Duration, tried []string) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var second attempt
+	var (
+		second  attempt
+		decided atomic.Bool // the hedge has begun, or the first call has ended without one
+	)
 	pieces, ended := first.Pieces, make(chan struct{})
 	delay := min(first.Class.timer.HedgeAfter(least, least), limit/2) // servers are near, until shown otherwise
 	stop := s.Host.After(delay, func() {
 		defer close(ended)
-		if ctx.Err() != nil || first.needsSilence && s.table.Quiet(first.Node, s.Host.Monotonic()) < delay/2 {
+		end, tried := s.Host.Monotonic()+limit-delay, append(slices.Clip(tried), first.Node)
+		share, ok := s.awaitHedge(ctx, first, pieces, delay, tried)
+		if limit := end - s.Host.Monotonic(); !ok || limit <= 0 || decided.Swap(true) {
 			return
+		} else if second.Share = share; first.Class.Timed && len(tried) < mostHedges {
+			s.callHedged(ctx, &second, nextHedge, limit, tried)
+		} else {
+			s.call(ctx, &second, limit)
 		}
-		if share, ok := s.hedgeFor(first, pieces, tried); ok {
-			abroad := s.HedgeAbroad && !s.Distant(share.Node)
-			if second.Share = share; abroad || share.Spills && len(tried)+1 < mostHedges {
-				second.needsSilence = !abroad && !share.Spare
-				s.callHedged(ctx, &second, abroadAfter, limit-delay, append(slices.Clip(tried), first.Node))
-			} else {
-				s.call(ctx, &second, limit-delay)
-			}
-			if settles(second.err) {
-				cancel()
-			}
+		if settles(second.err) {
+			cancel()
 		}
 	})
 	if s.call(ctx, first, limit); stop() {
 		return
 	}
-	if settles(first.err) || !api.AsError(first.err).Code.Temporary() {
+	if !decided.Swap(true) || settles(first.err) || !api.AsError(first.err).Code.Temporary() {
 		cancel()
 	}
 	_ = s.Host.Wait(context.Background(), ended, host.Forever) // it cannot fail
@@ -255,18 +246,44 @@ func (s *scatter) callHedged(ctx context.Context, first *attempt, least, limit t
 	}
 }
 
+// awaitHedge waits until an attempt's node has been silent for some time, and chooses a second node. A hedge never queues,
+// and goes to a dearer tier only beside a probe of a silent node. The class's reserve is only for a silence that lasts.
+func (s *scatter) awaitHedge(ctx context.Context, first *attempt, pieces []int, silence time.Duration, tried []string) (_ Share, ok bool) {
+	for c := first.Class; ctx.Err() == nil; {
+		now := s.Host.Monotonic()
+		silent := s.table.Silence(first.Node, now)
+		if c.Timed && silent < silence {
+			_ = host.Sleep(ctx, s.Host, silence-silent) // the loop sees to ctx
+			continue
+		}
+		shares := s.Split(pieces, tried)
+		next, lasting := shares[0], !c.Timed || silent >= SilentAfter
+		if len(shares) > 1 || next.Node == "" || slices.Contains(tried, next.Node) || !s.hasRoom(next.Class, next.Node) ||
+			next.Class != c && !c.window(s.Host, first.Node).silent.Load() {
+			break
+		}
+		if ok = c.spendOnHedge(now, lasting); ok || lasting {
+			return next, ok
+		}
+		silence = SilentAfter
+	}
+	return Share{}, false
+}
+
+func (c *Class) spendOnHedge(now time.Duration, reserve bool) bool {
+	if reserve {
+		return c.spend(now, 1)
+	}
+	afforded := c.extras.SpendOf(now, 1, (c.Calls+c.Queue)/2)
+	if afforded {
+		c.Extra.Add(1)
+	}
+	return afforded
+}
+
 // settles reports whether one call's result ends the wait for the other. A phone waits out an election only if
 // it hears of that in time, and the other call may have gone to the region that was lost with the leader.
 func settles(err error) bool { return err == nil || api.IsLeaderless(err) }
-
-// hedgeFor chooses a second node. A hedge never queues, and goes to a dearer tier only beside a probe of a silent node.
-func (s *scatter) hedgeFor(first *attempt, pieces []int, tried []string) (_ Share, ok bool) {
-	tried = append(slices.Clip(tried), first.Node)
-	shares := s.Split(pieces, tried)
-	next := shares[0]
-	return next, len(shares) == 1 && next.Node != "" && !slices.Contains(tried, next.Node) && s.hasRoom(next.Class, next.Node) &&
-		(next.Class == first.Class || first.Class.window(s.Host, first.Node).silent.Load()) && first.Class.spend(s.Host.Monotonic(), max(s.HedgeCost, 1))
-}
 
 var errNoNode = api.Errorf(api.Unavailable, "the layout has no node to ask")
 
