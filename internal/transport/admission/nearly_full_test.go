@@ -99,7 +99,6 @@ func TestNoWorkBeginsForACallerThatHasGone(t *testing.T) {
 // The edges together offer a third more than the server can answer, and each keeps to the window that it was last granted.
 func TestWindowsHoldBackTheExcessOfManyEdges(t *testing.T) {
 	const symptom = "the windows let the excess through"
-	knownbug.Expect(t, symptom)
 	const edges, d, lookup = 175, 6 * time.Second, 10 * lookupCost
 	c, token, capacity := newCore(t), edgeToken(), int(time.Second/lookup)
 	var outstanding, windows [edges]int

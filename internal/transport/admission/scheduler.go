@@ -61,7 +61,6 @@ type resources struct {
 	unpolled time.Duration     // computed since the last poll of the network
 	watching bool              // a look for stalls is due
 	serial   uint64
-	level    level
 }
 
 // Unlimited is a memory that never runs out.
@@ -161,7 +160,6 @@ func (s *Scheduler) join(w *waiter, now time.Duration) (started bool) {
 	if s.free > 0 && s.turns[w.class] < s.cores {
 		if s.start(w, now); w.job != nil {
 			w.ticket.window = w.queue.adjustWindow(now, 0)
-			w.ticket.level = s.level.adjust(now, 0)
 		}
 		return true
 	}
@@ -295,14 +293,7 @@ func (s *Scheduler) next(now time.Duration, mostTurns int) *waiter {
 	if s.turns[class] >= mostTurns {
 		leaf = s.queues[class].overdue(now, patience)
 	}
-	var oldest time.Duration
-	if len(leaf.fresh) > 0 {
-		oldest = now - leaf.fresh[0].arrived
-	}
 	w := leaf.take(now, patience)
-	if w.job != nil && w.ticket != nil && class == Lookup {
-		w.ticket.level = s.level.adjust(now, oldest)
-	}
 	if w.since > 0 {
 		s.stats.waited[class].Add(int64(now - w.since))
 	}

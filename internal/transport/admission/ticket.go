@@ -23,7 +23,6 @@ type Ticket struct {
 	deadline  time.Duration // see Within
 	fromPeer  bool
 	window    int
-	level     float64
 	arrived   atomic.Int64 // the time of its first turn, as of which all its turns queue
 	begun     atomic.Bool  // it has had that turn
 	held      atomic.Int64

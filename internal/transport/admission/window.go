@@ -3,8 +3,8 @@ package admission
 import "time"
 
 const (
-	// A window is at least leastWindow, and the caller's usual part of usualWindow. Any queue is
-	// old on a host that runs in bursts, and a steady caller must still keep enough in it.
+	// A window is at least an equal part of leastWindow among the callers that wait, or one, and the caller's usual part
+	// of usualWindow. Any queue is old on a host that runs in bursts, and a steady caller must still keep enough in it.
 	leastWindow, usualWindow = 16, 128
 	leastStand               = 50 * time.Millisecond
 	// A window aims at a queue that is targetWait old. A caller gets one at twice that age, and keeps it for windowMemory after it last passed the target.
@@ -21,7 +21,7 @@ type window struct {
 // adjustWindow is told of each job that starts, and of the age of the queue's oldest. It returns the window, or zero for no limit.
 func (q *queue) adjustWindow(now, oldest time.Duration) int {
 	w := &q.window
-	if now-q.since < leastStand { // a pause of the machine ages any queue, but one that then empties was not too long
+	if now-q.parent.since < leastStand { // a pause of the machine ages any queue, but one that then empties was not too long
 		oldest = min(oldest, targetWait/2)
 	}
 	if now >= w.until {
@@ -33,7 +33,8 @@ func (q *queue) adjustWindow(now, oldest time.Duration) int {
 	if oldest > targetWait {
 		w.until = now + windowMemory
 	}
+	least := max(leastWindow/float64(max(len(q.parent.active), 1)), 1) + usualWindow*q.usual*q.parent.usual
 	// One round trip changes it by a quarter at most, since the caller hears of a change only that much later.
-	w.size = max(w.size+max(1-float64(oldest)/float64(targetWait), -1)/4, leastWindow+usualWindow*q.usual*q.parent.usual)
+	w.size = max(w.size+max(1-float64(oldest)/float64(targetWait), -1)/4, least)
 	return int(w.size)
 }
