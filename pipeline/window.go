@@ -2,6 +2,7 @@ package pipeline
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -9,12 +10,8 @@ import (
 	"keyferry.example/keyferry/api"
 )
 
-const (
-	// longestHold is how long a search waits for a place. It covers a server's stall, and is well within a phone's patience.
-	longestHold = 500 * time.Millisecond
-	// standingHold is the wait past which the newest search goes first. Under a lasting excess, those that are answered are then prompt.
-	standingHold = 50 * time.Millisecond
-)
+// longestHold is how long a search waits for a place. It covers a server's stall, and is well within a phone's patience.
+const longestHold = 500 * time.Millisecond
 
 var errShed = &api.Error{Code: api.Overloaded, Message: "the server has no time for more of this edge's lookups", RetryAfter: 100 * time.Millisecond}
 
@@ -26,10 +23,11 @@ type window struct {
 	places int           // zero for no limit
 	taken  int           // by searches under that token, whether or not there is a limit
 	held   []*heldSearch // oldest first, and empty while there is a free place
+	shed   time.Time     // when a held search last expired
 }
 
 type heldSearch struct {
-	since  time.Time
+	urgent time.Time     // when it is about to expire
 	placed chan struct{} // closed once it has a place
 }
 
@@ -61,11 +59,12 @@ func (w *window) enter(ctx context.Context, token string, hold time.Duration) (p
 		w.mu.Unlock()
 		return p, nil
 	}
-	search := &heldSearch{time.Now(), make(chan struct{})}
+	since := time.Now()
+	search := &heldSearch{since.Add(hold * 3 / 4), make(chan struct{})}
 	w.held = append(w.held, search)
 	w.mu.Unlock()
 	err := w.await(ctx, search, hold)
-	p.held = time.Since(search.since)
+	p.held = time.Since(since)
 	return p, err
 }
 
@@ -82,6 +81,9 @@ func (w *window) await(ctx context.Context, search *heldSearch, hold time.Durati
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if errors.Is(err, errShed) {
+		w.shed = time.Now()
+	}
 	if i := slices.Index(w.held, search); i == 0 {
 		w.held = w.held[1:]
 	} else if i > 0 {
@@ -107,10 +109,11 @@ func (p place) leave(answered bool, grant int) {
 	w.fill()
 }
 
-// fill gives the free places to the searches that are held.
+// fill gives the free places to the searches that are held. The oldest go first, so a stall's backlog is sent whole.
+// The newest do once some expire, so that those which are answered under a lasting excess are prompt.
 func (w *window) fill() {
 	for ; len(w.held) > 0 && w.hasRoom(); w.taken++ {
-		if last := len(w.held) - 1; time.Since(w.held[0].since) > standingHold {
+		if last, now := len(w.held)-1, time.Now(); now.After(w.held[0].urgent) || now.Sub(w.shed) < longestHold {
 			close(w.held[last].placed)
 			w.held = w.held[:last]
 		} else {

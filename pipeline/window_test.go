@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -52,7 +53,7 @@ func TestAFullWindowShedsOnlyTheGrantedTokensSearches(t *testing.T) {
 }
 
 func TestHeldSearchesGoOldestFirstUntilTheyStand(t *testing.T) {
-	for wait, want := range map[time.Duration][]int{standingHold / 2: {0, 2, 3}, 2 * standingHold: {3, 2, 0}} {
+	for wait, want := range map[time.Duration][]int{longestHold / 2: {0, 2, 3}, longestHold * 4 / 5: {3, 2, 0}} {
 		synctest.Test(t, func(t *testing.T) {
 			w := granted(t, 1)
 			first, order := fillUp(t, w)[0], []int{}
@@ -88,4 +89,45 @@ func TestAnAnswerWithNoGrantReleasesEverySearch(t *testing.T) {
 			t.Errorf("%d were sent", w.taken)
 		}
 	})
+}
+
+// The server stalls for 200 ms, and then has time for a sixth more than the edge asks.
+func TestAStallsBacklogIsSentWhole(t *testing.T) {
+	if shed, _ := offer(t, 1200*time.Microsecond, 200*time.Millisecond); shed > 0 {
+		t.Errorf("%d searches were shed", shed)
+	}
+}
+
+func TestSearchesAreSentPromptlyUnderALastingExcess(t *testing.T) {
+	if shed, waits := offer(t, 500*time.Microsecond, 0); shed == 0 || waits[len(waits)*4/5] > 25*time.Millisecond {
+		t.Errorf("%d searches were shed, and a fifth of the others were held for %v", shed, waits[len(waits)*4/5])
+	}
+}
+
+// offer has searches come for ten seconds to a server that takes a millisecond for each, after a stall. It returns the sorted holds of those that were sent.
+func offer(t *testing.T, gap, stall time.Duration) (shed int, waits []time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		w, began := granted(t, 1), time.Now()
+		var mu sync.Mutex
+		var searches sync.WaitGroup
+		for ; time.Since(began) < 10*time.Second; time.Sleep(gap) {
+			searches.Go(func() {
+				p, err := w.enter(t.Context(), edges, longestHold)
+				if err == nil {
+					time.Sleep(max(stall-time.Since(began), time.Millisecond))
+					p.leave(true, 1)
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				if err != nil {
+					shed++
+				} else {
+					waits = append(waits, p.held)
+				}
+			})
+		}
+		searches.Wait()
+	})
+	slices.Sort(waits)
+	return shed, waits
 }
