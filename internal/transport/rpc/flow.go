@@ -177,11 +177,16 @@ func (s *stream) receive(limit uint32, progress func(call uint32)) (frame, error
 
 // limitUnsent keeps a backlog in the process, where other methods can overtake it. The kernel would take megabytes.
 func limitUnsent(conn net.Conn) {
+	control(conn, func(fd int) {
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, turnSize) // a connection works without it
+	})
+}
+
+// control calls use with a connection's descriptor, if it has one and is open.
+func control(conn net.Conn, use func(fd int)) {
 	if socket, ok := conn.(syscall.Conn); ok {
 		if raw, err := socket.SyscallConn(); err == nil {
-			_ = raw.Control(func(fd uintptr) { // a connection works without it
-				_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, turnSize)
-			})
+			_ = raw.Control(func(fd uintptr) { use(int(fd)) })
 		}
 	}
 }

@@ -38,7 +38,7 @@ type Server struct {
 // A handler's context ends with its connection.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 	context.AfterFunc(ctx, func() { listener.Close() })
-	unproven := idlers.Silent()
+	unproven, places := idlers.Silent(), newHandshakePlaces()
 	for ctx.Err() == nil {
 		raw, err := listener.Accept()
 		if err != nil { // out of file descriptors, or closed
@@ -46,8 +46,9 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 			continue
 		}
 		unproven.Add(raw)
+		c := &newcomer{Conn: host.Prompt(raw), raw: raw, places: places, accepted: time.Now()}
 		go func() {
-			if err := s.converse(ctx, raw, unproven); errors.Is(err, errStranger) {
+			if err := s.converse(ctx, c, unproven); errors.Is(err, errStranger) {
 				s.Logger.Warn("refused a connection", "from", raw.RemoteAddr().String(), "error", err)
 			}
 		}()
@@ -58,13 +59,18 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 func (s *Server) Drain(ctx context.Context) { s.dispatcher.Drain(ctx) }
 
 // converse takes the connection out of unproven once its caller has shown a certificate and sent its first frame.
-func (s *Server) converse(ctx context.Context, raw net.Conn, unproven *idlers.Set) error {
+func (s *Server) converse(ctx context.Context, c *newcomer, unproven *idlers.Set) error {
+	raw := c.raw
+	defer c.leave()
 	defer unproven.Remove(raw)
 	limitUnsent(raw)
 	ctx, end := context.WithCancel(ctx)
 	defer end()
 	var credentials *pki.Credentials
-	conn := tlsconn.Server(host.Prompt(raw), &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	conn := tlsconn.Server(c, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if err := c.begin(ctx); err != nil {
+			return nil, err
+		}
 		_, credentials = s.callee(pki.Dialled(hello.ServerName))
 		config := credentials.Accepting()
 		config.NextProtos = protocols

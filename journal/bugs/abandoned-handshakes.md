@@ -1,0 +1,12 @@
+# A starved node worked on handshakes that their callers had given up
+
+**Found** by a model, in [a rehearsal of 260 machines](../a-run-on-a-thousand-machines.md#rehearsals). Each listener had 4,096 abandoned handshakes queued, and the build never ended.
+
+**Cause.** A node began every handshake at once, and finished each whether or not its caller was still there. Callers give up after 3 s and dial again, so the queue only grew.
+
+**Fix.** One handshake for each core computes at a time. It holds its place from its caller's first message to its own reply, so a silent caller holds none. One that has waited 1.5 s is dropped, and so is one whose caller has hung up.
+We did not use the scheduler's class for phones' handshakes, since a crowd of phones could then keep a node from its sequencers.
+
+**Figures.** With 300 callers and 20 ms a handshake, 161 had connected after 12 s and 746 handshakes. Now all connect, with one handshake each. It costs a system call for each connection.
+
+**Tests.** `TestAStarvedNodeFinishesTheHandshakesOfACrowd` and `TestNoHandshakeBeginsForACallerThatHasHungUp`. Both fail without the fix.
