@@ -88,7 +88,9 @@ func TestAServerThatIsBehindGetsNoLookupAndThenItsShareGradually(t *testing.T) {
 }
 
 func TestALookupIsRepeatedOnceAndSaysSo(t *testing.T) {
-	for _, refusal := range []error{api.Errorf(api.Behind, "late"), api.Errorf(api.Unavailable, "loading"), api.NotHeld.Refusal("")} {
+	for refusal, code := range map[error]api.Code{
+		api.Errorf(api.Behind, "late"): api.Behind, api.Errorf(api.Unavailable, "loading"): api.Unavailable, api.NotHeld.Refusal(""): api.Overloaded,
+	} {
 		t.Run(refusal.Error(), func(t *testing.T) {
 			w := start(t)
 			w.refuse = func(_ string, q *api.Request) error {
@@ -100,7 +102,7 @@ func TestALookupIsRepeatedOnceAndSaysSo(t *testing.T) {
 			}
 			w.LeastHedge = time.Second
 			calls, _, err := w.ask(searchFor("alice"), phone)
-			if len(calls) != 2 || !api.Is(err, api.AsError(refusal).Code) {
+			if len(calls) != 2 || !api.Is(err, code) {
 				t.Fatalf("%d calls gave %v", len(calls), err)
 			}
 			for i, call := range calls {

@@ -64,8 +64,8 @@ type outcome struct {
 var (
 	// errNoServer keeps the servers' addresses from phones.
 	errNoServer = api.Errorf(api.Unavailable, "no server answered this edge")
-	// errNoLoan has no reason, which would have every other server asked for nothing.
-	errNoLoan   = api.Errorf(api.Unavailable, "no server that holds the label answers, and none lends its record")
+	// errNoLoan keeps a phone from asking again at once, since lenders refuse chiefly for load.
+	errNoLoan   = &api.Error{Code: api.Overloaded, Message: "no server that holds the label answers, and none lends its record", RetryAfter: 100 * time.Millisecond}
 	errOwnToken = api.Errorf(api.Unavailable, "a server has refused this edge's own token")
 )
 
@@ -219,6 +219,9 @@ func (c *call) send(ctx context.Context, s *rpc.Share, limit time.Duration) erro
 		request.Progress, request.Received = nil, func(bytes int) { a.received += bytes }
 	}
 	due := c.lateBelow()
+	if request.Direct && number == 1 { // a lease lets a server answer at a head that is half a minute old
+		request.MinSize = max(request.MinSize, due)
+	}
 	reply, err := c.Send(ctx, s.Node, request, limit)
 	if err == nil {
 		c.noteContact(s.Node)
@@ -240,9 +243,12 @@ func (c *call) send(ctx context.Context, s *rpc.Share, limit time.Duration) erro
 	case api.ReasonOf(err) == api.UnknownPath: // its files lack the log, or another log has its address
 		return errNoServer
 	case api.ReasonOf(err) == api.NotHeld && !request.Direct: // the server has asked its peers already
-	case c.class == lookupClass && mayDifferElsewhere(err) && c.refused.Swap(true): // a lookup is repeated once
 	case api.ReasonOf(err) == api.NotHeld:
-		return errNoLoan
+		if !c.refused.Swap(true) {
+			return errNoServer
+		}
+		err = errNoLoan
+	case c.class == lookupClass && mayDifferElsewhere(err) && c.refused.Swap(true): // a lookup is repeated once
 	case api.AsError(err).Code.Temporary():
 		return err
 	}

@@ -116,6 +116,9 @@ func (x *request) passOn(it *item) func(context.Context, *rpc.Share, time.Durati
 		if it.IsLoneSearch() { // a holder that is full must say so before it is taken for dead
 			question.Request.Within = min(cmp.Or(it.Within, limit), limit*3/4)
 		}
+		if x.view != nil && x.mayBorrow(&it.Query) && s.Class == x.classes.peers.of(&it.Query) { // or a holder that is behind would make this server seem so
+			question.Request.MinSize = max(it.MinSize, x.view.Size()-1)
+		}
 		answer, err := x.ask(ctx, s.Node, question, limit)
 		if api.Is(err, api.Behind) && it.AsksCurrent() && x.view != nil && s.Node != x.env.Self.Name { // without a view, the head may be made up
 			x.Peers.Late(s.Node)
