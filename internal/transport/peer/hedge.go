@@ -80,13 +80,13 @@ func (b *Budget) Earn() {
 }
 
 // Spend reports whether the budget allows one extra call, and charges for it.
-func (b *Budget) Spend(now time.Duration) bool { return b.SpendOf(now, 1, 0) }
+func (b *Budget) Spend(now time.Duration) bool { return b.SpendOf(now, 0) }
 
-// SpendOf is Spend for a call that costs as much as several, by a caller that may have so many calls in progress on one peer.
-func (b *Budget) SpendOf(now time.Duration, calls, stranded int) bool {
+// SpendOf is Spend for a caller that may have so many calls in progress on one peer.
+func (b *Budget) SpendOf(now time.Duration, stranded int) bool {
 	for {
 		before := b.solvent.Load()
-		after := max(time.Duration(before), now) + time.Duration(calls)*extraCost
+		after := max(time.Duration(before), now) + extraCost
 		if after > now+time.Duration(max(stranded, extraBurst))*extraCost {
 			return false
 		}

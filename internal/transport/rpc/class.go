@@ -68,12 +68,16 @@ func (w *window) leave() {
 	w.places.Release()
 }
 
-// spend reports whether the class can afford a hedge or a retry that counts as so many calls. Its reserve covers the calls that one dying peer strands.
-func (c *Class) spend(now time.Duration, calls int) bool {
+// spend reports whether the class can afford a hedge or a retry. Half of its budget is a reserve for the calls that one dying peer strands.
+func (c *Class) spend(now time.Duration, fromReserve bool) bool {
 	if c == nil {
 		return true
 	}
-	afforded := c.extras.SpendOf(now, calls, c.Calls+c.Queue)
+	burst := c.Calls + c.Queue
+	if !fromReserve {
+		burst /= 2
+	}
+	afforded := c.extras.SpendOf(now, burst)
 	if afforded {
 		c.Extra.Add(1)
 	}

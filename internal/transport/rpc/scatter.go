@@ -115,7 +115,7 @@ func (s *scatter) finish(ctx context.Context, a *attempt, patience Patience, tri
 	if next == retry {
 		patience = patience[1:]
 	}
-	if next == stop || a.Node == "" || ctx.Err() != nil || len(patience) == 0 || next == retry && !a.Class.spend(now, 1) {
+	if next == stop || a.Node == "" || ctx.Err() != nil || len(patience) == 0 || next == retry && !a.Class.spend(now, true) {
 		if s.Fail != nil {
 			s.Fail(a.Pieces, a.err)
 		}
@@ -262,23 +262,12 @@ func (s *scatter) awaitHedge(ctx context.Context, first *attempt, pieces []int, 
 			next.Class != c && !c.window(s.Host, first.Node).silent.Load() {
 			break
 		}
-		if ok = c.spendOnHedge(now, lasting); ok || lasting {
+		if ok = c.spend(now, lasting); ok || lasting {
 			return next, ok
 		}
 		silence = SilentAfter
 	}
 	return Share{}, false
-}
-
-func (c *Class) spendOnHedge(now time.Duration, reserve bool) bool {
-	if reserve {
-		return c.spend(now, 1)
-	}
-	afforded := c.extras.SpendOf(now, 1, (c.Calls+c.Queue)/2)
-	if afforded {
-		c.Extra.Add(1)
-	}
-	return afforded
 }
 
 // settles reports whether one call's result ends the wait for the other. A phone waits out an election only if
