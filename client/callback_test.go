@@ -148,7 +148,6 @@ func TestASyncEndsThoughLongRepliesAreCutShort(t *testing.T) {
 }
 
 func TestALookupThatIsRefusedAsOverloadedIsRepeatedOnce(t *testing.T) {
-	knownbug.Expect(t, "tries for one lookup")
 	run(t, func(t *testing.T, d *directory) {
 		p, sent := d.phone(), new(requests)
 		p.network = sent.over(time.Millisecond, func(string) error {
@@ -157,8 +156,11 @@ func TestALookupThatIsRefusedAsOverloadedIsRepeatedOnce(t *testing.T) {
 		if _, err := p.Lookup(ctx, []byte("alice")); !errors.As(err, new(*client.RefusedError)) {
 			t.Fatalf("got %v, want a refusal", err)
 		}
-		if sent.count() > 2 {
-			t.Errorf("%d tries for one lookup", sent.count())
+		if sent.count() != 2 {
+			t.Fatalf("%d tries for one lookup", sent.count())
+		}
+		if wait := sent.at[1].Sub(sent.at[0]); wait < 600*time.Millisecond || wait > 1400*time.Millisecond {
+			t.Errorf("the second try came after %v", wait)
 		}
 	})
 }

@@ -87,6 +87,7 @@ type Options struct {
 	// ReadPatience, WritePatience and MonitorPatience bound how long one request of a lookup, an update and a
 	// catch-up waits for its answer. They default to 750 ms, 15 s and 2 minutes. A catch-up retries an overloaded
 	// log for that long, and one that fails for 5 s, so that it goes on to the other logs.
+	// A lookup that an overloaded log refuses is repeated once, about a second later, with its patience renewed.
 	ReadPatience, WritePatience, MonitorPatience time.Duration
 
 	// adopted tells a bundle's roots of a new list of addresses, as fetch.Options.Adopted does.

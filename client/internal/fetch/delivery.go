@@ -28,6 +28,8 @@ const (
 	mostHint    = time.Hour
 	// mostRest is the longest wait of work that nobody waits for, after a busy log has refused it.
 	mostRest = 8 * time.Second
+	// leastShedRest is the least wait of a lookup that a busy log has refused. With its jitter, that is a second on average.
+	leastShedRest = time.Second * 2 / 3
 	// mostUpdateRest is the longest wait of an update after a busy log has refused it.
 	mostUpdateRest = 3 * time.Second
 	// BatchPatience is the least time that a batch is waited for, however impatient lookups are.
@@ -43,6 +45,8 @@ const (
 	longestTrip = 5 * time.Second
 	// leastSilence is how long a log goes unheard before the client asks whether it has retired.
 	leastSilence = time.Second
+
+	never time.Duration = math.MaxInt64
 )
 
 var errNoAnswer = api.Errorf(api.Unavailable, "no replica answered in time")
@@ -94,6 +98,7 @@ type Delivery struct {
 	archived atomic.Bool
 
 	doubtful, replied bool
+	shed              bool // a busy log has refused this lookup before
 }
 
 // Doubtful reports whether a replica may have acted on a request without our seeing its answer. A browser or a
@@ -198,10 +203,9 @@ func (d *Delivery) Send(ctx context.Context, request *api.Request) (*api.Reply, 
 			deadline = min(deadline, d.now()+d.options.ReadPatience)
 		}
 		if len(arrivals) > 0 && !all {
-			if d.grace(d.last) > 0 {
+			if next = d.nextAttempt(); d.grace(d.last) > 0 || d.shed {
 				deadline = max(deadline, d.deadline)
 			}
-			next = d.nextAttempt()
 		}
 		if len(arrivals) == 0 && len(d.flying) > 0 {
 			next = max(next, time.Duration(box.settleBy.Load()))
@@ -286,7 +290,11 @@ func (d *Delivery) Continue(ctx context.Context, refusal *api.Error) error {
 	if d.note(refusal); d.hint > d.waiting {
 		return d.refused()
 	}
-	err := clock.Pause(ctx, d.options.Runtime, nil, max(d.nextAttempt()-d.now(), 0))
+	next := d.nextAttempt()
+	if next == never {
+		return d.refused()
+	}
+	err := clock.Pause(ctx, d.options.Runtime, nil, max(next-d.now(), 0))
 	d.deadline = max(d.deadline, d.now()+d.waiting)
 	d.Prolong()
 	return err
@@ -329,7 +337,7 @@ func (d *Delivery) lookForArchive(ctx context.Context, box *mailbox) {
 	if !d.silent() {
 		return
 	}
-	d.silentAt = math.MaxInt64
+	d.silentAt = never
 	if d.options.Archive == nil || d.log.Config == nil {
 		return
 	}
@@ -465,20 +473,35 @@ func (d *Delivery) nextAttempt() time.Duration {
 	case d.call == Update && d.last.Code == api.Overloaded && d.now()-d.began > MostBackoff:
 		// It is one of a backlog, whose repeats would take the processors that could drain it, and crowd out newer updates.
 		d.hint = max(d.hint, min((d.now()-d.began)/2, mostUpdateRest, (d.deadline-d.now())/2))
+	case d.call == Lookup && d.last.Code == api.Overloaded:
+		return d.repeatOnce()
 	case d.refusals == 0 && len(d.objections.urls) < passLength && d.anyBut(append(d.barred(), d.tried...)):
 		// Only objections have come. Those show no trouble, so the few other opinions are not taken from the budget.
 		return d.now()
 	case !d.extras.Spend(d.now()):
 		d.backoff = MostBackoff
-		if d.call == Lookup && d.last.Code == api.Overloaded { // so many are refused that their repeats would keep the log overloaded
-			d.hopeless = d.now()
-		}
 	case d.refusals < passLength && d.anyBut(append(d.barred(), d.tried...)):
 		return d.now()
 	}
 	wait := clock.Jitter(max(d.hint, d.backoff))
 	d.hint, d.refusals, d.backoff = 0, 0, min(2*d.backoff, MostBackoff)
 	return d.now() + wait
+}
+
+// repeatOnce is nextAttempt for a lookup that a busy log has refused. Quicker or further tries would keep the log overloaded.
+// Only a client that the log has just answered asks another address at once. A second refusal ends the lookup, and so does a long hint or a spent budget.
+func (d *Delivery) repeatOnce() time.Duration {
+	hint := d.hint
+	if d.hint, d.refusals = 0, 0; d.shed || hint > max(d.retrying, time.Second) || !d.extras.Spend(d.now()) {
+		d.hopeless = d.now()
+		return never
+	}
+	next := d.now()
+	if answered := time.Duration(d.log.Health.trusted.Load()); answered == 0 || next-answered > time.Second || !d.anyBut(append(d.barred(), d.tried...)) {
+		next += clock.Jitter(max(hint, leastShedRest))
+	}
+	d.shed, d.deadline, d.hopeless = true, max(d.deadline, next+d.retrying), next+d.retrying
+	return next
 }
 
 // Retry waits after refusals that came inside a reply.
