@@ -50,7 +50,7 @@ func drawTraces(seed uint64, honest bool) [][]traceMove {
 	if seed%4 == 3 {
 		traces = append(traces, r.proxied(honest))
 	} else if seed%8 == 0 && honest {
-		traces = append(traces, r.uncheckedLoss())
+		traces = append(traces, r.uncheckedLoss(), r.liftedDistrust())
 	}
 	return traces
 }

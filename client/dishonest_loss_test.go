@@ -71,7 +71,13 @@ func isFrom(logs []*testLog, answer client.Answer) bool {
 // judgeLoss is shown every answer that says what the label's latest value is, from a call that began at some moment.
 func (w *traceWorld) judgeLoss(p *tracePhone, answer client.Answer, since traceMoment) {
 	switch {
-	case !w.noteGiven(p, answer, since), answer.Reverted:
+	case !w.noteGiven(p, answer, since), p.venturing != "":
+	case answer.Reverted:
+		if answer.Found && !p.repaired(answer) && p.loss.lost != nil && w.revivedFor(p) && valueIn(answer) == w.current[p.loss.revived] {
+			p.revivedKey = valueIn(answer)
+		}
+	case valueIn(answer) == p.revivedKey:
+		w.breaks("%s was given the revived value again with no flag", p.name)
 	case p.loss.lost != nil && (w.revivedFor(p) || !p.repaired(answer)):
 		w.breaks("%s was given a revived key, or an edit of it, with no flag, although it had verified a later one", p.name)
 	case p.sound != nil && !slices.Contains(p.sound, valueIn(answer)):
@@ -81,6 +87,9 @@ func (w *traceWorld) judgeLoss(p *tracePhone, answer client.Answer, since traceM
 
 // choose notes a value that a phone is having written.
 func (p *tracePhone) choose(value string) {
+	if p.revivedKey == value {
+		p.revivedKey = ""
+	}
 	if p.sound != nil {
 		p.sound = append(p.sound, value)
 	}
@@ -146,6 +155,23 @@ func (r traceDraw) uncheckedLoss() []traceMove {
 		r.maybe(play(updateMove, ownerPhone)), []traceMove{{kind: backupMove}, play(ownMove, tabletPhone), play(updateMove, tabletPhone), play(lookupMove, reader), {kind: recoverMove}},
 		write(), []traceMove{r.move(monitorMove, reader)}, r.maybe(play(ownMove, ownerPhone)), finished(r.maybe(r.operator()...)), write(),
 		r.maybe(traceMove{kind: recoverMove}, r.move(monitorMove, reader)), []traceMove{r.move(lookupMove, reader)})
+}
+
+// liftedDistrust has a phone lose a revocation. The tablet then writes the lost value and the revived one again, or the owner
+// expects the label's value, reads it, and is refused.
+func (r traceDraw) liftedDistrust() []traceMove {
+	reader := drawFrom(r, ownerPhone, contactPhone)
+	rewrite := func(age int) []traceMove {
+		return []traceMove{play(ownMove, tabletPhone), {kind: reviveMove, phone: tabletPhone, log: age}}
+	}
+	sequel := slices.Concat(rewrite(0), []traceMove{r.move(lookupMove, reader)}, r.maybe(r.move(monitorMove, reader)), finished(r.maybe(r.operator()...)), rewrite(1))
+	if reader == ownerPhone && r.oneIn(2) {
+		edit := r.maybe(play(ownMove, tabletPhone), play(updateMove, tabletPhone))
+		sequel = slices.Concat(edit, []traceMove{{kind: ventureMove}}, r.maybe(shortWait), []traceMove{play(drawFrom(r, lookupMove, ownMove, monitorMove), reader), {kind: unexpectMove}}, edit)
+	}
+	return slices.Concat(
+		[]traceMove{play(ownMove, tabletPhone), play(updateMove, tabletPhone), {kind: backupMove}, play(updateMove, tabletPhone), play(lookupMove, reader), {kind: recoverMove}, {kind: waitMove}},
+		[]traceMove{play(lookupMove, reader), play(monitorMove, reader)}, sequel, []traceMove{r.move(lookupMove, reader)})
 }
 
 // Each of these takes too many moves in a row to be drawn often.

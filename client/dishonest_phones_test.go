@@ -45,6 +45,8 @@ type tracePhone struct {
 
 	loss        traceLoss
 	sound       []string          // after a loss, the values that need no flag, until the label has one of them; otherwise nil
+	revivedKey  string            // a recovery's copy that it was given with the flag, until it chooses that value
+	venturing   string            // a value that it expects, and that the account service is about to refuse
 	budget      *client.Budget    // if it monitors only in short background tasks
 	reads       bool              // it has read the enrolment
 	seen        string            // by its latest lookup

@@ -15,6 +15,9 @@ var (
 	signUpMove  = &moveKind{name: "sign-up", onWorld: (*traceWorld).signUp}
 	expectMove  = &moveKind{name: "expect", onWorld: (*traceWorld).expect}
 	publishMove = &moveKind{name: "publish", onWorld: (*traceWorld).publish}
+	// The owner expects the value that the label has, and the service then refuses it.
+	ventureMove  = &moveKind{name: "venture", onWorld: (*traceWorld).venture}
+	unexpectMove = &moveKind{name: "unexpect", onWorld: (*traceWorld).unexpect}
 )
 
 // The variants of publishMove. An honest service plays the first two.
@@ -69,6 +72,30 @@ func (w *traceWorld) expect(m traceMove) string {
 	p.choose(value)
 	w.known, w.outbox = append(w.known, knownValue{value: value}), append(w.outbox, value)
 	return fmt.Sprintf("the owner expects %q within %.0f days", value, within.Hours()/24)
+}
+
+func (w *traceWorld) venture(traceMove) string {
+	p, value := w.phones[ownerPhone], valueAt(w.branches[0])
+	if !p.joined || value == absentValue {
+		return ""
+	}
+	if err := p.Expect(ctx, []byte(tracedLabel), []byte(value), w.now.Add(3650*day)); err != nil {
+		w.breaks("the owner cannot expect a value: %v", err)
+	}
+	p.venturing = value
+	return fmt.Sprintf("the owner expects %q, which the label has", value)
+}
+
+func (w *traceWorld) unexpect(traceMove) string {
+	p := w.phones[ownerPhone]
+	if p.venturing == "" {
+		return ""
+	}
+	if err := p.Unexpect(ctx, []byte(tracedLabel), []byte(p.venturing)); err != nil {
+		w.breaks("the owner cannot withdraw an expectation: %v", err)
+	}
+	p.venturing = ""
+	return "the owner withdraws that expectation"
 }
 
 func (w *traceWorld) publish(m traceMove) string {

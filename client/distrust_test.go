@@ -9,7 +9,6 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 )
 
 // refusedLookup requires that Lookup withholds a value of Alice's, and returns the answer that is in its error.
@@ -222,14 +221,87 @@ func TestAValueIsNoLongerSoundOnceItsExpectationIsWithdrawn(t *testing.T) {
 }
 
 func TestUnexpectBringsTheFlagBackThoughTheLabelWasReadMeanwhile(t *testing.T) {
-	knownbug.Expect(t, `got "a stolen key" and <nil>, want "a stolen key" inside a RevertedError`)
-	run(t, func(t *testing.T, d *directory) {
-		p := d.distrusting(loseARevocation)
-		p.await("a stolen key")
-		_, _ = p.Client.Lookup(ctx, []byte("alice")) // it may be flagged or not while the value is expected
-		check(t, p.Unexpect(ctx, []byte("alice"), []byte("a stolen key")))
-		p.refusedLookup("a stolen key")
-	})
+	for _, value := range []string{"a stolen key", "an edit"} {
+		for call, read := range map[string]func(*phone){ // the label may be flagged or not while the value is expected
+			"Lookup":  func(p *phone) { _, _ = p.Client.Lookup(ctx, []byte("alice")) },
+			"Own":     func(p *phone) { p.own("alice") },
+			"Monitor": (*phone).heed,
+		} {
+			t.Run(value+", "+call, func(t *testing.T) {
+				run(t, func(t *testing.T, d *directory) {
+					p := d.distrusting(loseARevocation)
+					if value == "an edit" {
+						p.d.set("alice", value)
+						p.heed()
+					}
+					p.await(value)
+					p.d.sleep(1)
+					read(p)
+					p.restart()
+					check(t, p.Unexpect(ctx, []byte("alice"), []byte(value)))
+					p.restart()
+					p.refusedLookup(value)
+					p.d.set("alice", "a later edit")
+					p.refusedLookup("a later edit")
+				})
+			})
+		}
+	}
+}
+
+func TestUnexpectUndoesNoCheckAndNoSave(t *testing.T) {
+	for name, vouch := range map[string]func(*phone, client.Answer){
+		"a check": func(p *phone, flagged client.Answer) { check(p.t, p.Acknowledge(ctx, flagged)) },
+		"a save": func(p *phone, flagged client.Answer) {
+			_, _ = p.Replace(ctx, flagged, []byte("a stolen key")) // which ends the call that first saved that value
+			check(p.t, second(p.Replace(ctx, p.own("alice"), []byte("a stolen key"))))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p := d.distrusting(loseARevocation)
+				flagged := p.refusedLookup("a stolen key")
+				p.await("a stolen key")
+				vouch(p, flagged)
+				check(t, p.Unexpect(ctx, []byte("alice"), []byte("a stolen key")))
+				p.trustedLookup("a stolen key")
+			})
+		})
+	}
+}
+
+func TestARevivedKeyIsFlaggedIfItIsWrittenAgainAfterTheDistrustHasEnded(t *testing.T) {
+	for name, end := range map[string]func(*phone){
+		"by a sound value": func(p *phone) { p.d.set("alice", "a good key"); p.trustedLookup("a good key") },
+		"by a check": func(p *phone) {
+			p.d.set("alice", "a repair")
+			check(p.t, p.Acknowledge(ctx, p.refusedLookup("a repair")))
+		},
+	} {
+		for sequel, then := range map[string]func(*phone){
+			"at once":                 func(*phone) {},
+			"after a move":            func(p *phone) { p.d.migrate(); p.heed() },
+			"after a second recovery": func(p *phone) { p.recoverTo(p.d); p.heed() },
+		} {
+			t.Run(name+", "+sequel, func(t *testing.T) {
+				run(t, func(t *testing.T, d *directory) {
+					p := d.distrusting(loseAContactsRevocation)
+					end(p)
+					then(p)
+					p.d.set("alice", "a later key")
+					p.trustedLookup("a later key")
+					p.restart()
+					p.d.set("alice", "a stolen key")
+					p.refusedLookup("a stolen key")
+					p.d.set("alice", "an edit")
+					p.refusedLookup("an edit")
+					p.d.set("alice", "a stolen key")
+					check(t, p.Acknowledge(ctx, p.refusedLookup("a stolen key")))
+					p.trustedLookup("a stolen key")
+				})
+			})
+		}
+	}
 }
 
 // Release 0.7.0 stored these states after the stories that their names tell.
@@ -251,6 +323,10 @@ func TestAStateOfRelease070KeepsItsFlags(t *testing.T) {
 				d.set("alice", "an edit")
 				if got := p.expect("alice", "an edit", 0).Reverted; got != flagged {
 					t.Errorf("Reverted is %v", got)
+				}
+				if name == "owner-repaired" {
+					d.set("alice", "a stolen key")
+					p.refusedLookup("a stolen key")
 				}
 			})
 		})

@@ -155,6 +155,34 @@ func tellWithheld(d *directory, story string) string {
 	return strings.Join(told, "|")
 }
 
+// The device joins by an update, once the label has moved. Its ownership then reads the versions from before that.
+func TestACopyIsComparedThoughAVersionFromBeforeTheDeviceJoinedIsWithheld(t *testing.T) {
+	for _, story := range []struct{ copied, withheld, want string }{
+		{"F", "", "!||"}, {"F", "S", "|!|"}, {"F", "F", "|!|"}, {"F", "SF", "|!|"},
+		{"S", "", "||"}, {"S", "S", "||"},
+	} {
+		t.Run(story.copied+" ~"+story.withheld, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				d.set("alice", "A")
+				d.sleep(2)
+				d.set("alice", "S")
+				d.declare()
+				d.moveAs("alice", user(story.copied))
+				d.set("alice", "T")
+				p := d.phone()
+				base, err := p.Client.Lookup(ctx, []byte("alice"))
+				check(t, errors.Join(err, second(p.Replace(ctx, base, []byte("U")))))
+				p.withhold(strings.Split(story.withheld, "")...)
+				told := p.recounts()
+				p.withhold()
+				if told += "|" + p.recounts() + "|" + p.recounts(); told != story.want {
+					t.Errorf("the owner was told %q, want %q", told, story.want)
+				}
+			})
+		})
+	}
+}
+
 func TestAnExpectedValueThatIsWithheldAmongTooManyIsNoAlarm(t *testing.T) {
 	run(t, func(t *testing.T, d *directory) {
 		told := tellWithheld(d, "?B +B"+strings.Repeat(" +S", 64)+" +T ~BS ~ wait ~")

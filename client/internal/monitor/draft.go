@@ -177,13 +177,15 @@ func (d *draft) take(version kt.Version, stored []byte, opening kt.Opening, comm
 			d.noteTombstone(sight, opening)
 		}
 	default:
-		d.suspendCopy(id, content, verdict)
+		d.suspendCopy(id, content)
 		d.takeValue(news, update.Version{Place: sight.Place, Content: content}, verdict)
 		if d.Erasures.Last = (state.VersionID{}); content.Kind == update.Unknown {
 			d.Erasures.Last = id
 		}
 	}
-	if slices.ContainsFunc(d.notices[told:], func(n state.Notice) bool { return n.Withheld }) {
+	// A version from before the device joined is no news, but a copy may have to be compared with it.
+	unread := d.Settled && d.Erasures.Last == id && verdict == update.Familiar
+	if unread || slices.ContainsFunc(d.notices[told:], func(n state.Notice) bool { return n.Withheld }) {
 		dropped := d.Erasures.Withhold(state.Withheld{VersionID: id, Commitment: commitment})
 		d.Expected.Obscure(d.placeOf(dropped.VersionID))
 	}
@@ -201,7 +203,7 @@ func (d *draft) lastIsWithheld() bool {
 }
 
 // suspendCopy keeps the comparison of a copy with the value before its tombstone, if either is withheld.
-func (d *draft) suspendCopy(id state.VersionID, copied update.Content, verdict update.Verdict) {
+func (d *draft) suspendCopy(id state.VersionID, copied update.Content) {
 	if d.here().Copy != state.CopyDue || d.Last.Kind == update.Erased || copied.Kind == update.Erased {
 		return
 	}
@@ -214,12 +216,9 @@ func (d *draft) suspendCopy(id state.VersionID, copied update.Content, verdict u
 	case d.Last.Kind == update.Value:
 		check.Digests = append(check.Digests, d.Last.Digest)
 	}
-	switch {
-	case copied.Kind == update.Value:
+	if copied.Kind == update.Value {
 		check.Digests = append(check.Digests, copied.Digest)
-	case verdict == update.Familiar: // so it is not asked for again
-		return
-	default:
+	} else {
 		check.Versions = append(check.Versions, id)
 	}
 	if len(check.Versions) > 0 {

@@ -70,9 +70,8 @@ func Unexpect(s *State, label []byte, digest kt.Hash) {
 	if a := s.Accounts[string(label)]; a != nil {
 		a = a.Clone()
 		awaited := len(a.Expected.Awaited())
-		if a.Expected.Withdraw(digest); len(a.Expected.Awaited()) < awaited {
-			withdrawChosen(s, label, digest)
-		}
+		a.Expected.Withdraw(digest)
+		withdrawExpected(s, label, digest, len(a.Expected.Awaited()) < awaited)
 		s.SetAccount(a)
 	}
 }

@@ -52,29 +52,32 @@ func (s *State) Compared(label string) {
 }
 
 // TrustSent notes a value that the device is about to send for a label, if that is marked or distrusted.
-func (s *State) TrustSent(label, value []byte) { trustChosen(s, label, digestOfValue(value)) }
+func (s *State) TrustSent(label, value []byte) {
+	digest := digestOfValue(value)
+	choose(s, label, digest, false)
+	trustInMark(s, label, digest)
+}
 
 // TrustExpected is TrustSent for the digest of a value that the account service is to write. Expect makes no request, so it cannot
 // compare the label first. Until the device has done that, the value may be the revived one, and is not trusted.
 func TrustExpected(s *State, label []byte, digest kt.Hash) {
 	if !s.Recovery.Marks[string(label)].Uncompared() {
-		trustChosen(s, label, digest)
+		choose(s, label, digest, true)
+		trustInMark(s, label, digest)
 	}
 }
 
-// withdrawChosen undoes trustChosen, for a value that will not be written after all.
-func withdrawChosen(s *State, label []byte, digest kt.Hash) {
-	if d, distrusted := s.Distrusted[string(label)]; distrusted {
-		setDistrust(s, label, d.without(digest))
-	}
-	if m, marked := s.Recovery.Marks[string(label)]; marked {
-		m.Trusted = slices.DeleteFunc(slices.Clone(m.Trusted), func(trusted kt.Hash) bool { return trusted == digest })
+// withdrawExpected undoes TrustExpected, for a value that will not be written after all. Its expectation may have ended
+// already, if the label had that value before.
+func withdrawExpected(s *State, label []byte, digest kt.Hash, awaited bool) {
+	if m, marked := s.Recovery.Marks[string(label)]; marked && (awaited || slices.Contains(s.Distrusted[string(label)].Expected, digest)) {
+		m.Trusted = without(m.Trusted, digest)
 		setMark(s, string(label), m)
 	}
+	unchoose(s, label, digest)
 }
 
-func trustChosen(s *State, label []byte, digest kt.Hash) {
-	choose(s, label, digest)
+func trustInMark(s *State, label []byte, digest kt.Hash) {
 	if m := s.Recovery.Marks[string(label)]; s.Recovery.Suspects(label, digest) {
 		setMark(s, string(label), Mark{m.Last, append(slices.Clip(m.Trusted), digest), m.Met, m.Copy})
 	}

@@ -268,10 +268,10 @@ func (s *State) decode(key string, value []byte, format int) bool {
 		err := wire.Parse(value, &m)
 		put(&s.Recovery.Marks, label, m)
 		return err == nil && s.Recovery.Notice != nil
-	case kind == kindDistrusted && format <= formatsWithoutDistrust:
-		put(&s.Distrusted, label, Distrust{})
-		return len(value) == len(kt.Hash{})
-	case kind == kindDistrusted:
+	case kind == kindDistrusted && format <= formatsWithoutDistrust && len(value) == len(kt.Hash{}):
+		put(&s.Distrusted, label, Distrust{Revived: []kt.Hash{kt.Hash(value)}})
+		return true
+	case kind == kindDistrusted && format > formatsWithoutDistrust:
 		var d Distrust
 		err := wire.Parse(value, &d)
 		put(&s.Distrusted, label, d)

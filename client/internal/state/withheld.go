@@ -22,7 +22,7 @@ type VersionID struct {
 	Version kt.Version
 }
 
-// Withheld is a version that the owner has been told of without its value.
+// Withheld is a version that the owner has met without its value.
 type Withheld struct {
 	VersionID
 	Commitment kt.Hash
@@ -112,11 +112,15 @@ func Reveal(s *State, w Withheld, content update.Content, n Notice) {
 	a = a.Clone()
 	a.Erasures.forget(w.VersionID)
 	// A true copy is no change, so it needs no notice unless the app has acknowledged that it was withheld.
+	// Nor is a version from before the device joined.
 	before := len(s.Notices)
-	if RetractErasure(s, w.Log, n.Label, w.Version); len(s.Notices) == before || !a.Erasures.isTrueCopy(w.VersionID, content) {
+	RetractErasure(s, w.Log, n.Label, w.Version)
+	place, placed := placeOf(s, w.VersionID)
+	retracted, early := len(s.Notices) < before, placed && a.Writes.Joined.Set && !place.After(a.Writes.Joined.Value)
+	if retracted && !a.Erasures.isTrueCopy(w.VersionID, content) || !retracted && !early {
 		s.Notify(n)
 	}
-	if place, ok := placeOf(s, w.VersionID); ok {
+	if placed {
 		a.Expected.Reveal(update.Version{Place: place, Content: content})
 	}
 	if a.Erasures.Last == w.VersionID && a.Last.Kind == update.Unknown {

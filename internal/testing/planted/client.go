@@ -178,11 +178,17 @@ var ClientBugs = []ClientBug{
 		{"client/internal/state/mark.go", "\t\tdistrust(s, n)\n", "if n.Version == 0 {\ndistrust(s, n)\n}\n"},
 	}}, unchecked},
 	{Bug{"report-ends-the-distrust", []Edit{
-		{"client/internal/state/state.go", "\t\t\tsetMark(s, label, m)\n", "setMark(s, label, m)\nendDistrust(s, []byte(label))\n"},
+		{"client/internal/state/state.go", "\t\t\tsetMark(s, label, m)\n", "setMark(s, label, m)\nlift(s, []byte(label), unkept, unkept)\n"},
 	}}, unchecked},
 	{Bug{"any-answer-ends-the-distrust", []Edit{
 		{"client/internal/state/distrust.go", "if id == CheckID(s, digest) {", "if true {"},
 	}}, unchecked},
+	{Bug{"unexpect-leaves-the-distrust-lifted", []Edit{
+		{"client/internal/state/distrust.go", "; d.LiftedBy == digest {", "; false {"},
+	}}, unchecked},
+	{Bug{"revived-value-is-forgotten", []Edit{
+		{"client/internal/state/distrust.go", "d.Revived = with(d.Revived, digest)", ""},
+	}}, Fault{"was given the revived value again with no flag", true}},
 	{Bug{"late-recovered-copy", []Edit{
 		{"client/internal/monitor/draft.go", "if d.copiedBy > 0 &&", "if false &&"},
 	}}, unnoticed},
