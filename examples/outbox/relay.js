@@ -48,7 +48,8 @@ const BEHIND = `
 
 // Keys that come from before a restore may be the very ones that were erased, so only later keys resolve a conflict.
 // An erased account has no keys to edit, unless a restore has brought them back. A phone's write may be a revocation that this
-// database never saw, so only a reset replaces it, unless that reset has been published already.
+// database never saw, so only a reset replaces it, unless that reset has been published already. A recovery can lose such a write
+// with no trace, so its conflicts are treated alike, unless no phone can write.
 // An account that has an error waits for the operator whatever the reason.
 // JavaScript rounds the directory's greatest revisions to a number that is past the range of bigint.
 const RESOLVE = `
@@ -56,7 +57,7 @@ const RESOLVE = `
   FROM (
     SELECT count(*) > 0 AS sure FROM fresh JOIN outbox USING (id, label)
     WHERE label = $4 AND started = pg_postmaster_start_time()
-      AND CASE $5 WHEN 'erased' THEN base IS NULL WHEN 'recovered' THEN true ELSE resets AND made > $6::numeric END
+      AND CASE WHEN $5 = 'erased' THEN base IS NULL WHEN $5 = 'recovered' AND $7 THEN true ELSE resets AND made > $6::numeric END
       AND NOT EXISTS (SELECT FROM outbox WHERE label = $4 AND error IS NOT NULL)
   ) AS keys
   WHERE id = ANY($1)`;
@@ -77,9 +78,10 @@ const LOCK = "SELECT FROM outbox JOIN accounts USING (label) WHERE id = $1 FOR S
 
 const REQUEUE = "UPDATE outbox SET attempts = attempts + 1, due = clock_timestamp() WHERE id = ANY($1)";
 
-const [url, tokenFile] = process.argv.slice(2);
-if (!url || !tokenFile) {
-  console.error("usage: node relay.js PUBLISHER-URL TOKEN-FILE");
+const [url, tokenFile, option] = process.argv.slice(2);
+const onlyWriter = option === "--phones-never-write";
+if (!url || !tokenFile || (option && !onlyWriter)) {
+  console.error("usage: node relay.js PUBLISHER-URL TOKEN-FILE [--phones-never-write]");
   process.exit(2);
 }
 const api = new URL("/v1/", url);
@@ -228,7 +230,7 @@ async function relayBatch() {
   await forget(done);
   for (const { ids, label, replaces, reason, published } of having("conflict")) {
     const doubt = `the label was ${reason}, and the relay cannot tell if these keys are newer: check them, then call reset_keys`;
-    await withAccountLocked(ids[0], RESOLVE, [ids, replaces, doubt, label, reason, published]);
+    await withAccountLocked(ids[0], RESOLVE, [ids, replaces, doubt, label, reason, published, onlyWriter]);
   }
   for (const { ids, label, revision, error } of having("invalid")) {
     await withAccountLocked(ids[0], REFUSE, [ids, error, label, revision]);

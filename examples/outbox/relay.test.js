@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
 import { createHash } from "node:crypto";
 import { once } from "node:events";
-import { chmod, mkdtemp, readFile, rename, rm, writeFile } from "node:fs/promises";
+import { chmod, mkdtemp, readdir, readFile, rename, rm, writeFile } from "node:fs/promises";
 import { createServer } from "node:http";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -67,12 +67,12 @@ async function startCluster(undo) {
 }
 
 // Starts a publisher and a relay, and returns what kills both.
-async function startRelay(dir) {
+async function startRelay(dir, ...options) {
   const args = ["publisher", "--dir", join(dir, "publisher"), "--listen", "127.0.0.1:0", "--json"];
   const publisher = spawn(program, args, { stdio: ["ignore", "pipe", "inherit"] });
   const [line] = await once(createInterface(publisher.stdout), "line");
   const { url, token_file } = JSON.parse(line);
-  const relay = spawn(process.execPath, [here("relay.js"), url, token_file], { stdio: "inherit" });
+  const relay = spawn(process.execPath, [here("relay.js"), url, token_file, ...options], { stdio: "inherit" });
   return () => {
     relay.kill("SIGKILL");
     publisher.kill("SIGKILL");
@@ -198,8 +198,8 @@ async function startService(t) {
   const undo = undoer(t);
   const sql = await startPostgres(undo);
   const { folder, dir, keyferry } = await startCluster(undo);
-  const relay = async () => {
-    const kill = await startRelay(dir);
+  const relay = async (...options) => {
+    const kill = await startRelay(dir, ...options);
     await drain(sql, t.signal).finally(kill);
   };
   const set = (label, keys) => sql("UPDATE accounts SET keys = $2 WHERE label = $1", label, keys);
@@ -389,7 +389,7 @@ test("an edit undoes no phone's revocation that a backup has kept", { timeout: 3
   await keyferry("down");
   await keyferry("recover", "--backup", backup, "--without-witnesses", "--head", `old=${tree_size}:${root}`);
   await sql("UPDATE accounts SET keys = keys || ', watch'::bytea");
-  await relay();
+  await relay("--phones-never-write"); // though one has
   assert.match(await lookUp("alice"), /revoked by a phone/);
   assert.match(await lookUp("bob"), /watch/);
   assert.deepEqual(await failed(), ["alice"]);
@@ -397,6 +397,34 @@ test("an edit undoes no phone's revocation that a backup has kept", { timeout: 3
   await sql("SELECT reset_keys('alice', 'second')");
   await relay();
   assert.match(await lookUp("alice"), /second/);
+  assert.deepEqual(await failed(), []);
+});
+
+test("no row undoes a phone's revocation that a recovery has lost with no trace", { timeout: 300_000 }, async (t) => {
+  const { sql, folder, keyferry, relay, set, lookUp, failed } = await startService(t);
+  await sql("INSERT INTO accounts VALUES ('alice', 'first')");
+  await relay();
+  const backup = join(folder, "backup");
+  const [{ tree_size, root }] = JSON.parse(await keyferry("backup", "--to", backup)).logs;
+  await set("alice", "stolen");
+  await sql("INSERT INTO accounts VALUES ('bob', 'stolen')");
+  await relay();
+  for (const label of ["alice", "bob"]) await keyferry("update", "--device", label, label, "revoked by a phone");
+  await keyferry("down");
+  for (const node of await readdir(join(folder, "cluster"))) {
+    if (node.startsWith("old-")) await rm(join(folder, "cluster", node, "data"), { recursive: true, force: true });
+  }
+  await keyferry("recover", "--backup", backup, "--without-witnesses", "--head", `old=${tree_size}:${root}`);
+  await sql("UPDATE accounts SET keys = keys");
+  await sql("UPDATE outbox SET base = NULL");
+  await sql("SELECT reset_keys('carol', 'signed up')");
+  await relay();
+  for (const label of ["alice", "bob"]) assert.doesNotMatch(await lookUp(label), /stolen/);
+  assert.match(await lookUp("carol"), /signed up/);
+  assert.deepEqual(await failed(), ["alice", "bob"]);
+
+  await sql("SELECT reset_keys(label, 'confirmed') FROM accounts");
+  await relay();
   assert.deepEqual(await failed(), []);
 });
 

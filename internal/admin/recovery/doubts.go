@@ -28,21 +28,19 @@ type replacements map[string]bool
 
 func (r replacements) add(label string, byPhone bool) { r[label] = r[label] || byPhone }
 
-// findSuperseded leaves out a log whose key was stolen, since the thief can have written anything after its end.
+// findSuperseded takes each write after a stolen log's end for a phone's, since the thief can have written a row over that.
 func (r *Recovery) findSuperseded(ctx context.Context, p *plan) error {
 	var arrivals []arrival // in the sources so far
 	var known []uint64
 	for i, s := range p.sources {
-		if s.stolen = r.Stolen || p.past.saysStolen(s.end.Log); s.stolen {
-			continue
-		}
-		s.superseded = replacements{}
+		s.stolen, s.superseded = r.Stolen || p.past.saysStolen(s.end.Log), replacements{}
 		err := s.compareArrivals(arrivals)
 		if err == nil && known == nil && slices.ContainsFunc(s.survivors, func(v survivor) bool { return s.shared(v) < v.Head().Size() }) {
 			known, err = fingerprintsIn(p.sources, hasValue)
 		}
 		if err == nil {
 			err = r.scanBeyond(ctx, s, everyCopy, func(label []byte, version kt.Version, value []byte, byPhone bool) {
+				byPhone = byPhone || s.stolen
 				if _, copied := slices.BinarySearch(known, fingerprint(label)); byPhone && !copied {
 					p.written = append(p.written, bytes.Clone(label))
 				}
@@ -149,31 +147,30 @@ func (r *Recovery) listDoubts(ctx context.Context, plan *plan, p *progress) erro
 	if err != nil {
 		return err
 	}
-	var doubted []protocol.Item
-	superseded := replacements{} // in a source or in those after it
+	var doubted, contested []protocol.Item
+	// These are of a source and those after it. A thief's writes put no copy on the list, or a thief could have every phone warned of every label.
+	superseded, afterTheft := replacements{}, replacements{}
 	for _, s := range plan.sources {
+		known := superseded
+		if s.stolen {
+			known = afterTheft
+		}
 		for label, byPhone := range s.superseded {
-			superseded.add(label, byPhone)
+			known.add(label, byPhone)
 		}
-		items, err := s.collect(len(superseded)+len(s.doubts) > 0, func(v survivor, label []byte, record *store.Record) []byte {
-			if _, replaced := superseded[string(label)]; !replaced && !s.doubted(record) {
-				return nil
-			}
-			return r.lastValue(s, v, label, record)
-		})
-		if err != nil {
+		items, errListed := r.copiesOf(s, superseded, len(s.doubts) > 0)
+		unlisted, errUnlisted := r.copiesOf(s, afterTheft, false)
+		if err := cmp.Or(errListed, errUnlisted); err != nil {
 			return err
-		}
-		for i := range items {
-			if superseded[string(items[i].Label)] {
-				items[i].Published.Versions = epoch.WrittenSince
-			}
 		}
 		untrusted, err := r.findUntrusted(ctx, plan, s, p)
 		if err != nil {
 			return err
 		}
-		doubted = slices.Concat(doubted, items, untrusted)
+		doubted, contested = slices.Concat(doubted, items, untrusted), append(contested, unlisted...)
+	}
+	if err := r.markAll(ctx, protocol.Doubt, contested, p, func(protocol.Item, protocol.PutResult) {}); err != nil {
+		return err
 	}
 	commitments := moved.Listed
 	err = r.markAll(ctx, protocol.Doubt, doubted, p, func(_ protocol.Item, result protocol.PutResult) {
@@ -185,6 +182,22 @@ func (r *Recovery) listDoubts(ctx context.Context, plan *plan, p *progress) erro
 		return err
 	}
 	return cmp.Or(r.ErasureLog.NoteWritten(plan.written), r.recordDoubts(ctx, commitments, p))
+}
+
+// copiesOf returns the copies of a source's labels that were replaced, and if asked those that an earlier recovery listed.
+func (r *Recovery) copiesOf(s *source, replaced replacements, orListed bool) ([]protocol.Item, error) {
+	items, err := s.collect(len(replaced) > 0 || orListed, func(v survivor, label []byte, record *store.Record) []byte {
+		if _, found := replaced[string(label)]; found || orListed && s.doubted(record) {
+			return r.lastValue(s, v, label, record)
+		}
+		return nil
+	})
+	for i := range items {
+		if replaced[string(items[i].Label)] {
+			items[i].Published.Versions = epoch.WrittenSince
+		}
+	}
+	return items, err
 }
 
 // markAll is putAll for the intents that release 0.6.0 cannot read.

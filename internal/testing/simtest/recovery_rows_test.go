@@ -184,6 +184,21 @@ func TestARowIsInConflictWithAPhonesWriteToALabelThatARecoveryLeftOut(t *testing
 	}
 }
 
+// The thief may have written what follows the trusted head, and so may the owner. The label may also have begun there.
+func TestARowIsInConflictWithWhateverFollowedAStolenLogsTrustedHead(t *testing.T) {
+	r := startRescue(t, 1)
+	r.expectRows("alice revoked 1 = saved old:0", "bob sound 1 = saved old:0")
+	trusted := r.backUp("old")
+	r.expectRows("carol revoked 1 = saved old:0")
+	r.set("alice", "her phone's")
+	r.set("carol", "her phone's")
+	r.recover(stolen(r.job("new", r.kill("old")), trusted))
+	p := r.watchingPublisher()
+	r.expectConflict(p, "alice", publish.Written)
+	r.expectConflict(p, "carol", publish.Written)
+	r.expectConflict(p, "bob", publish.Recovered)
+}
+
 // Such a sign-up leaves only a tombstone in the old log, whose chosen head has that.
 func TestARowIsInConflictWithAPhonesWriteToALostSignUpInAMove(t *testing.T) {
 	r := startRescue(t, 1)
