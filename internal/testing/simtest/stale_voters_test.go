@@ -143,6 +143,7 @@ func TestAProcessDoesNotResignForItsSuccessor(t *testing.T) {
 	original.Restart() // so that it is the cluster's last
 	c.awaitServing()
 	first := c.lastLookup.Router().Follower
+	c.Net.Intercept = func(m sim.Message) bool { return m.Method != "address-holder" } // or the original would exit by itself
 	original.Clone().Restart()
 	c.Sleep(5 * time.Second)
 	original.Env().Host.Go(func() { c.must(first.Resign(ctx)) })
