@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -211,7 +212,9 @@ func (l *leader) enrolled(ctx context.Context, leaseholders []protocol.Leasehold
 			servers = append(servers, state.Listed(l.env.Log())...)
 		case l.machine.resigned.has(leaseholder.Sender, l.env.Host.Uptime()): // it sent this before it resigned
 		case !leaseholder.Resigned:
-			servers = append(servers, state.Leaseholder{Name: leaseholder.Name, Process: leaseholder.Process})
+			servers = append(servers, l.enrolmentOf(leaseholder))
+		default:
+			l.machine.resigned.note(leaseholder.Sender, l.env.Host.Uptime())
 		}
 	}
 	unenrolled := func(now *view) []state.Leaseholder {
@@ -236,6 +239,27 @@ func (l *leader) enrolled(ctx context.Context, leaseholders []protocol.Leasehold
 	return now, now.refusal()
 }
 
+// enrolmentOf returns what must be on record of a leaseholder. It takes the place of a process that has resigned and was not released.
+func (l *leader) enrolmentOf(leaseholder protocol.Leaseholder) state.Leaseholder {
+	server := state.Leaseholder{Name: leaseholder.Name, Process: leaseholder.Process}
+	if l.machine.resigned.has(l.machine.view().Clearing.ProcessOf(server.Name), l.env.Host.Uptime()) {
+		server.Process = cmp.Or(leaseholder.Sender, server.Process)
+	}
+	return server
+}
+
+// takeResignation releases a listed server only for the process at its address. A replaced machine that boots is the last
+// to enrol, and would otherwise release its replacement, which may be cut off with a lease.
+func (l *leader) takeResignation(ctx context.Context, command *state.Release) (*rpc.None, error) {
+	l.machine.resigned.note(command.Process, l.env.Host.Uptime())
+	if n := l.env.Layout().Node(command.Name); n != nil {
+		if found, err := l.node.Roster().Finds(ctx, n, command.Process); !found {
+			return &rpc.None{}, err
+		}
+	}
+	return l.release(ctx, command)
+}
+
 // declareOff implements protocol.DeclareOff. A server that does run is enrolled again at its next renewal.
 func (l *leader) declareOff(ctx context.Context, names *[]string) (*rpc.None, error) {
 	for _, name := range *names {
@@ -250,7 +274,6 @@ func (l *leader) declareOff(ctx context.Context, names *[]string) (*rpc.None, er
 // release takes a resignation, or the operator's word. The size in a resignation matters only if the leader
 // does not know which process is enrolled, since a server that is still loading may know no size.
 func (l *leader) release(ctx context.Context, command *state.Release) (*rpc.None, error) {
-	l.machine.resigned.note(command.Process, l.env.Host.Uptime())
 	now, err := l.current(ctx)
 	if err != nil || !now.Clearing.Started {
 		return &rpc.None{}, err

@@ -105,7 +105,7 @@ func (s *sequencer) handle() {
 	whileLeading(s, protocol.Sweep, (*leader).sweep)
 	whileLeading(s, protocol.DeclareOff, (*leader).declareOff)
 	protocol.Resign.HandleFrom(s.env.Mux, func(ctx context.Context, caller layout.Identity, q *protocol.Resignation) (*rpc.None, error) {
-		return asLeader(ctx, s, (*leader).release, &state.Release{Name: caller.Name, Process: q.Process, Before: q.Size})
+		return asLeader(ctx, s, (*leader).takeResignation, &state.Release{Name: caller.Name, Process: q.Process, Before: q.Size})
 	})
 	protocol.Renew.HandleFrom(s.env.Mux, func(ctx context.Context, caller layout.Identity, q *protocol.Renewal) (*protocol.Promise, error) {
 		s.contacts.note(caller, s.env.Host.Uptime())

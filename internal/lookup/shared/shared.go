@@ -16,6 +16,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/role"
+	"keyferry.example/keyferry/internal/transport/incarnation"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
@@ -72,6 +73,8 @@ func New(env *role.Env, o Options) *Server {
 
 // Run gives each log a supervisor, as the layout comes to have it. It returns once ctx has ended and every instance has stopped.
 func (s *Server) Run(ctx context.Context) error {
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
 	var ended []chan struct{}
 	start := func(task func()) {
 		done := make(chan struct{})
@@ -85,12 +88,15 @@ func (s *Server) Run(ctx context.Context) error {
 	for err := error(nil); err == nil; err = host.Sleep(ctx, s.env.Host, pollInterval) {
 		for _, log := range s.env.Layout().Logs {
 			if own, known := s.slots.LoadOrStore(log.Name, new(slot)); !known {
-				start(func() { s.supervise(ctx, log.Name, own.(*slot)) })
+				start(func() { end(s.supervise(ctx, log.Name, own.(*slot))) })
 			}
 		}
 	}
 	for _, done := range ended {
 		_ = s.env.Host.Wait(context.WithoutCancel(ctx), done, host.Forever) // nothing else can end this wait
+	}
+	if cause := context.Cause(ctx); errors.Is(cause, incarnation.ErrSuperseded) {
+		return cause
 	}
 	return nil
 }
@@ -121,8 +127,8 @@ func dutyFor(cluster *layout.Cluster, server, log string, stopped bool) (duty, *
 	return rest, nil
 }
 
-// supervise does the server's duty for one log until ctx ends.
-func (s *Server) supervise(ctx context.Context, log string, own *slot) {
+// supervise does the server's duty for one log until ctx ends, or its instance finds that the server has been replaced.
+func (s *Server) supervise(ctx context.Context, log string, own *slot) error {
 	deleted, backoff := false, leastRest
 	for pause := time.Duration(0); host.Sleep(ctx, s.env.Host, pause) == nil; {
 		var err error
@@ -134,6 +140,9 @@ func (s *Server) supervise(ctx context.Context, log string, own *slot) {
 			err = s.options.Delete(self)
 			deleted = err == nil
 		}
+		if errors.Is(err, incarnation.ErrSuperseded) {
+			return err
+		}
 		if pause = pollInterval; err != nil && ctx.Err() == nil {
 			if s.env.Host.Uptime()-began > mostRest {
 				backoff = leastRest
@@ -143,6 +152,7 @@ func (s *Server) supervise(ctx context.Context, log string, own *slot) {
 			s.env.Logger.Error("one log's instance has failed, and will be tried again", "log", log, "error", err, "after", pause)
 		}
 	}
+	return nil
 }
 
 // serve runs an instance until it fails, or is no longer wanted.

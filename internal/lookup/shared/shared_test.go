@@ -13,6 +13,7 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/transport/incarnation"
 )
 
 // chain returns a cluster of three shared servers. A log whose name has a leading "-" has retired, and one with a "?" was lost.
@@ -121,11 +122,12 @@ type tier struct {
 	// These are by instance.
 	broken, stopped, running, files, hung, withdrawn map[string]bool
 	starts                                           map[string]int
+	failure                                          error // of an instance that breaks
 }
 
 func newTier(t *testing.T, seed uint64) *tier {
 	none := func() map[string]bool { return map[string]bool{} }
-	c := &tier{sim.New(t, seed), t, map[string]*Server{}, none(), none(), none(), none(), none(), none(), map[string]int{}}
+	c := &tier{sim.New(t, seed), t, map[string]*Server{}, none(), none(), none(), none(), none(), none(), map[string]int{}, errors.New("the disk has failed")}
 	c.Layout = chain("old", "new")
 	for _, n := range c.Layout.Lookups {
 		c.Add(n.Identity).Start(c.program)
@@ -174,8 +176,19 @@ func (c *tier) instance(h host.Host, self *layout.Node, source layout.Source) *I
 					c.t.Errorf("%s was shown a layout that lacks it", self.Name)
 				}
 			}
-			return errors.New("the disk has failed")
+			return c.failure
 		},
+	}
+}
+
+func TestAServerEndsOnceAnInstanceFindsThatItHasBeenReplaced(t *testing.T) {
+	c := newTier(t, 1)
+	var ended error
+	c.Machine("lookup-1").OnExit = func(err error) { ended = err }
+	c.Sleep(10 * time.Second)
+	c.failure, c.broken["lookup-1.old"] = incarnation.ErrSuperseded, true
+	if c.Sleep(10 * time.Second); !errors.Is(ended, incarnation.ErrSuperseded) || c.running["lookup-1.new"] {
+		t.Errorf("it ended with %v, and these run: %v", ended, c.running)
 	}
 }
 

@@ -72,6 +72,14 @@ func (g *Clearing) Has(server Leaseholder) bool {
 	return found && (server.Process == 0 || server.Process == g.Leaseholders[i].Process)
 }
 
+// ProcessOf returns the process that is enrolled under a name, or zero.
+func (g *Clearing) ProcessOf(name string) uint64 {
+	if i, found := g.find(name); found {
+		return g.Leaseholders[i].Process
+	}
+	return 0
+}
+
 // allows reports whether the leaseholders let a label of some rank leave the log.
 func (g *Clearing) allows(rank epoch.Rank) bool { return !g.Started || rank < g.Cleared }
 

@@ -90,7 +90,7 @@ func New(env *role.Env, locator *cell.Locator, options Options) *Follower {
 	f := &Follower{Locator: locator, env: env, options: options, roster: incarnation.New(env, rosterFile)}
 	f.state.Phase, f.Audits = protocol.Opening, newAudits(f)
 	f.borrowed.filing = host.NewSlots(env.Host, 1, math.MaxInt)
-	f.Leases = lease.NewKeeper(env, f)
+	f.Leases = lease.NewKeeper(env, f, f.roster.Process())
 	protocol.ServeClock(env.Mux, env.Host.Now)
 	protocol.ReplicaStatus.HandleFrom(env.Mux, func(_ context.Context, caller layout.Identity, _ *rpc.None) (*protocol.ReplicaState, error) {
 		state := f.stateFor(caller.Role)

@@ -51,18 +51,22 @@ const attemptsPerWarning = 50
 
 func (f *Follower) isVoter() bool { return f.Place().Votes() && !f.State().Sealed }
 
-// keepLookout returns when a replica that has no vote finds that it has been replaced.
+// keepLookout returns when a server that has no vote finds that it has been replaced.
 func (f *Follower) keepLookout(ctx context.Context) error { return f.roster.Lookout(ctx, f.lookouts) }
 
-// lookouts names a few replicas of this log, and of the last one, since a sealed log may have no other. A voter needs none, and a lookup server has none.
+// lookouts names a few replicas of this log, and of the last one, since a sealed log may have no other. A voter needs none.
 func (f *Follower) lookouts() []string {
-	if f.isVoter() || f.env.Self.Role != layout.Replica {
+	if f.isVoter() {
 		return nil
 	}
 	place := f.Place()
 	names := place.Counterparts(place.Log)
 	if later := place.Cluster.After(place.Log.Name); len(later) > 0 && f.State().Sealed {
 		names = append(names, place.Counterparts(later[len(later)-1])...)
+	}
+	abroad := func(name string) bool { return place.Cluster.Node(name).Region != place.Self.Region }
+	if f.env.Self.Role == layout.Lookup && len(names) > 0 && !abroad(names[0]) { // lookup servers are many, so their calls stay at home
+		names = slices.DeleteFunc(names, abroad)
 	}
 	return slices.DeleteFunc(names, func(name string) bool { return name == f.env.Self.Name })
 }

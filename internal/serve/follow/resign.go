@@ -7,6 +7,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/transport/incarnation"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
@@ -39,12 +40,17 @@ func (f *Follower) mayElect(ctx context.Context, resignation *protocol.Resignati
 	return 2*int(answers.Load()) > len(sequencers)
 }
 
-// resignAtEnd resigns once the server is stopped, even if its disk hangs. One that has failed or is superseded does not.
-// It may have been the last to enrol, so its resignation would release any replacement that runs under its name.
+// resignAtEnd resigns once the server is stopped, even if its disk hangs. One that has failed does not, since it will be started again.
+// One that is superseded may have been the last to enrol. It releases nobody, and only lets its replacement enrol in its place.
 func (f *Follower) resignAtEnd(ctx context.Context) error {
 	_ = f.env.Host.Wait(ctx, nil, host.Forever) // only ctx ends this
-	if errors.Is(context.Cause(ctx), context.Canceled) {
-		f.Leave(context.WithoutCancel(ctx))
+	switch cause, lasting := context.Cause(ctx), context.WithoutCancel(ctx); {
+	case errors.Is(cause, context.Canceled):
+		f.Leave(lasting)
+	case errors.Is(cause, incarnation.ErrSuperseded) && !f.State().Sealed:
+		f.Leases.Resign()
+		last := &protocol.Renewal{Leaseholders: []protocol.Leaseholder{f.Leases.Leaseholder()}}
+		_, _ = ToLeader(lasting, f, protocol.Renew, last, callLimit) // a failure can only make a move wait
 	}
 	return nil
 }

@@ -98,9 +98,9 @@ type state struct {
 	revokedAt time.Duration // the uptime at which the log was last found to have halted
 }
 
-// NewKeeper returns a Keeper that holds no lease.
-func NewKeeper(env *role.Env, server Server) *Keeper {
-	k := &Keeper{env: env, server: server, process: newProcess(), successors: env.Peers()}
+// NewKeeper returns a Keeper that holds no lease, for the process with some number.
+func NewKeeper(env *role.Env, server Server, process uint64) *Keeper {
+	k := &Keeper{env: env, server: server, process: process, successors: env.Peers()}
 	k.state.Store(new(state))
 	k.renewals = newQuestions(env.Host, pacing{patience: renewalGap}, k.renew)
 	k.renewals.rounds.Rest = func(time.Duration) time.Duration {

@@ -56,7 +56,7 @@ func TestAThousandServersLeaveTheSequencersTimeToElectALeader(t *testing.T) {
 	for _, trip := range []time.Duration{time.Millisecond, 70 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {
 			s := &distantServer{place: &cell.Place{Cluster: cluster, Log: log, Self: log.Lookups[0]}, trip: trip}
-			k := NewKeeper(&role.Env{Self: layout.Identity{Log: "old"}, Host: bubbleHost{began: time.Now()}, Layout: func() *layout.Cluster { return cluster }}, s)
+			k := NewKeeper(&role.Env{Self: layout.Identity{Log: "old"}, Host: bubbleHost{began: time.Now()}, Layout: func() *layout.Cluster { return cluster }}, s, 1)
 			// lookUp makes a lookup every 10 ms for two seconds, and returns the longest wait of one and the number of renewals.
 			lookUp := func() (time.Duration, int64) {
 				waits, before := make([]time.Duration, 200), s.requests.Load()

@@ -2,8 +2,6 @@ package lease
 
 import (
 	"context"
-	"crypto/rand"
-	"encoding/binary"
 	"slices"
 
 	"keyferry.example/keyferry/api"
@@ -13,13 +11,6 @@ import (
 )
 
 // Each request for a lease names the servers that will hold it, and acknowledges the horizon that each has adopted.
-
-// newProcess returns a random number that is not zero.
-func newProcess() uint64 {
-	var number [8]byte
-	rand.Read(number[:])
-	return binary.BigEndian.Uint64(number[:]) | 1
-}
 
 // Leaseholder returns what this server tells the leader of itself. Every later lookup is decided accordingly.
 func (k *Keeper) Leaseholder() protocol.Leaseholder {

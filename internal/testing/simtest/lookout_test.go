@@ -17,9 +17,11 @@ func TestAReplicaWithNoVoteStopsOnceItIsReplacedElsewhere(t *testing.T) {
 		replica string
 		sealed  bool
 	}{
-		"a sealed log's":              {shape{cells: []int{1, 1, 1}}, "old-c-1", true},
-		"a sealed log's only replica": {shape{cells: []int{1}}, "old-a-1", true},
-		"a follower":                  {shape{cells: []int{1, 1, 1}, followers: 1}, "old-d-1", false},
+		"a sealed log's":               {shape{cells: []int{1, 1, 1}}, "old-c-1", true},
+		"a sealed log's only replica":  {shape{cells: []int{1}}, "old-a-1", true},
+		"a follower":                   {shape{cells: []int{1, 1, 1}, followers: 1}, "old-d-1", false},
+		"a lookup server":              {shape{cells: []int{1, 1, 1}, lookups: 1}, "old-lookup-1", false},
+		"a sealed log's lookup server": {shape{cells: []int{1, 1, 1}, lookups: 1}, "old-lookup-1", true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			test.logs, test.sequencers, test.movers, test.bits = 2, 3, 1, 1

@@ -132,14 +132,50 @@ func TestASupersededFollowerDoesNotReleaseItsReplacement(t *testing.T) {
 	c.Net.Intercept = func(m sim.Message) bool { return m.From == dead || m.From.Name != dead.Name || m.Answer }
 	dead.Restart()
 	c.eventually(15*time.Second, "it is superseded", func() bool { return !dead.Up() })
+	c.expectAMoveToWaitFor(dead.Name)
+}
+
+func (c *cluster) expectAMoveToWaitFor(server string) {
+	c.t.Helper()
 	c.must(c.operator.Start(ctx, "old", operator.Pace{}))
-	if c.awaitStandstill(); !slices.Equal(c.heldUpBy(), []string{dead.Name}) {
-		t.Errorf("the move waits for %v, not for the replacement", c.heldUpBy())
+	if c.awaitStandstill(); !slices.Equal(c.heldUpBy(), []string{server}) {
+		c.t.Errorf("the move waits for %v, not for %s", c.heldUpBy(), server)
 	}
 }
 
+// bootBesideACutOffReplacement returns what stops a follower's earlier machine. No peer can tell that one that it has been replaced.
+func bootBesideACutOffReplacement(t *testing.T) (c *cluster, stop func()) {
+	c, dead, _ := replaceDeadFollower(t)
+	c.Net.Intercept = func(m sim.Message) bool { return m.From == dead || m.From.Name != dead.Name }
+	stop = c.startStoppable(dead)
+	c.Sleep(2 * time.Second)
+	return c, stop
+}
+
+func TestAnEarlierMachineThatIsStoppedDoesNotReleaseItsReplacement(t *testing.T) {
+	c, stop := bootBesideACutOffReplacement(t)
+	stop()
+	c.expectAMoveToWaitFor("old-d-1")
+}
+
+func TestAnEarlierMachineThatRunsLetsNoMovePassItsReplacement(t *testing.T) {
+	knownbug.Expect(t, "the move waits for [], not for old-d-1")
+	c, _ := bootBesideACutOffReplacement(t)
+	c.expectAMoveToWaitFor("old-d-1")
+}
+
+func TestAReplacementResignsOnceItsEarlierMachineHasBeenStopped(t *testing.T) {
+	c, dead, stop := replaceDeadFollower(t)
+	c.Net.Intercept = func(m sim.Message) bool { return m.From != dead || m.Method != "address-holder" }
+	stopEarlier := c.startStoppable(dead)
+	c.Sleep(2 * time.Second)
+	stopEarlier()
+	c.Sleep(5 * time.Second)
+	stop()
+	c.expectAnUnhinderedMove()
+}
+
 func TestASupersededFollowerLetsItsReplacementResign(t *testing.T) {
-	knownbug.Expect(t, "the move waits for [old-d-1]")
 	c, dead, stop := replaceDeadFollower(t)
 	dead.Restart()
 	c.eventually(15*time.Second, "it is superseded", func() bool { return !dead.Up() })

@@ -72,6 +72,15 @@ func (r *Roster) answerAddress(ctx context.Context, caller layout.Identity, aski
 	return &address, err
 }
 
+// Process returns the number by which other nodes tell this process from any other of its name. It is not zero.
+func (r *Roster) Process() uint64 { return uint64(r.process) }
+
+// Finds reports whether the process that answers at a node's address has some number.
+func (r *Roster) Finds(ctx context.Context, n *layout.Node, number uint64) (bool, error) {
+	found, err := r.processAt(ctx, n.Name, n.Address, process(number), sightingMemory)
+	return err == nil && found == process(number), err
+}
+
 // processAt returns the process that answers at a node's address. It does not dial if the expected one was the last to be found there, within some time.
 func (r *Roster) processAt(ctx context.Context, name, address string, expected process, memory time.Duration) (process, error) {
 	r.mu.Lock()

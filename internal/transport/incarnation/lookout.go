@@ -10,10 +10,10 @@ import (
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
-// No sequencer tells a follower, or any replica of a sealed log, that it has been replaced. It would run on with its values,
-// where no operator's command finds it. So such a replica asks a few others which process they reach under its name.
+// No sequencer tells a follower, a lookup server, or any replica of a sealed log, that it has been replaced. It would run on with its values,
+// where no operator's command finds it. So such a server asks a few replicas which process they reach under its name.
 
-// lookoutPause is the time between a replica's questions.
+// lookoutPause is the time between a server's questions.
 const lookoutPause = 5 * time.Second
 
 // foundID is below every ID that a process takes. A Roster has some ID of its own node only once that disk's process
@@ -21,7 +21,7 @@ const lookoutPause = 5 * time.Second
 var foundID = ID{Nonce: 1}
 
 // askHolder has a replica say which process it finds at the caller's address in its own files.
-var askHolder = rpc.Method[process, holder]{Name: "address-holder", Callers: []layout.Role{layout.Replica}, Foreign: true}
+var askHolder = rpc.Method[process, holder]{Name: "address-holder", Callers: []layout.Role{layout.Replica, layout.Lookup}, Foreign: true}
 
 // holder is the process that answers at a node's listed address.
 type holder struct {
@@ -29,7 +29,7 @@ type holder struct {
 	Process process `json:"process"`
 }
 
-// ServeLookouts starts answering other replicas' Lookout.
+// ServeLookouts starts answering other servers' Lookout.
 func (r *Roster) ServeLookouts(mux *rpc.Mux) { askHolder.HandleFrom(mux, r.answerHolder) }
 
 // answerHolder dials only if the address or the asking process has changed. A replacement asks too, and so ends the memory of its predecessor.

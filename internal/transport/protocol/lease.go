@@ -18,7 +18,7 @@ var (
 	// Renew is Lease for callers that will answer lookups under it. The leader commits their names before it answers.
 	Renew = rpc.Method[Renewal, Promise]{Name: Lease.Name, Callers: followers}
 	// Resign tells the leader that the caller is stopping, and answers alone for no label.
-	// A server is usually removed from the cluster file before it is stopped.
+	// A server is usually removed from the cluster file before it is stopped. One that is still listed must answer at its address meanwhile.
 	Resign = rpc.Method[Resignation, rpc.None]{Name: "resign", Callers: followers, Unlisted: true}
 	// DeclareOff gives the leader the operator's word that some servers' machines are off, so that a move need not wait for them.
 	DeclareOff = rpc.Method[[]string, rpc.None]{Name: "declare-off"}
