@@ -50,6 +50,8 @@ type Node struct {
 	Region string `json:"region,omitempty"`
 	// Partitions is what a replica holds. A lookup server has the leaves of them all.
 	Partitions epoch.Range `json:"partitions,omitzero"`
+	// VotesSince is the revision that last made a replica a voter. It is zero for a follower, and for one that has voted since the log began.
+	VotesSince uint64 `json:"votes_since,omitempty"`
 	// Server is set for an instance. It names the shared lookup server whose process and addresses the instance uses.
 	Server string `json:"server,omitempty"`
 }

@@ -162,7 +162,7 @@ func (l *leader) consultCells(ctx context.Context) error {
 		}
 	}
 	agrees := func(i int) bool {
-		return states[i] != nil && states[i].Voting && states[i].Within(now.Frontier.Size, now.Last().Chain())
+		return states[i] != nil && states[i].VotesAs(replicas[i]) && states[i].Within(now.Frontier.Size, now.Last().Chain())
 	}
 	if inMostCells(log, replicas, agrees) {
 		return nil

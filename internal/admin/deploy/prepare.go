@@ -62,8 +62,9 @@ func Prepare(dir string, spec *Spec, o Options) error {
 	}
 	return edit(dir, o, func(d *deployment) error {
 		added := d.secrets.addLogs(spec, o)
-		before := d.manifest.Layout
+		before, next := d.manifest.Layout, max(d.manifest.Revision, d.secrets.Revision)+1
 		d.manifest = r.manifest(d.secrets)
+		dateVotes(before, d.manifest.Layout, next)
 		r.checkChange(d.secrets, before, d.manifest.Layout, o, func(log *layout.Log) bool { return d.asksLogs() && d.isSeatless(log) })
 		if r.err() != nil {
 			return r.err()

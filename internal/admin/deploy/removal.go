@@ -63,6 +63,11 @@ func (r removal) lastHolders() (leaving [][]*layout.Node) {
 	return leaving
 }
 
+// needsShowing reports whether the rule applies.
+func (r removal) needsShowing() bool {
+	return r.after != nil && len(r.after.Cells) > 0 && (r.takesReplicas() || len(r.lastHolders()) > 0)
+}
+
 // showing is what a log's nodes say of themselves.
 type showing struct {
 	// has reports whether a replica has a partition, up to the end of the log.
@@ -76,11 +81,10 @@ var asListed = showing{func(*layout.Node, epoch.Partition) bool { return true },
 
 // judge applies the rule. A replica counts only for its own share, since it may be about to hand anything else to one that leaves.
 func (r removal) judge(shown showing) error {
-	lastHolders := r.lastHolders()
-	if len(r.after.Cells) == 0 || !r.takesReplicas() && len(lastHolders) == 0 {
+	if !r.needsShowing() {
 		return nil
 	}
-	for _, holders := range lastHolders {
+	for _, holders := range r.lastHolders() {
 		if slices.ContainsFunc(holders, shown.serves) {
 			return fmt.Errorf("this removes %s, the only lookup servers or cells that hold some accounts of log %q: "+
 				"add the new ones first, remove one at a time, and wait each time until status shows none resharding", strings.Join(layout.Names(holders), " and "), r.after.Name)
@@ -110,7 +114,7 @@ func (r removal) judge(shown showing) error {
 func (d *deployment) refuseUnshownRemoval(before *layout.Cluster) error {
 	for _, log := range before.Logs {
 		r := removal{log, d.manifest.Layout.Log(log.Name)}
-		if r.after == nil || len(r.after.Cells) == 0 || !r.takesReplicas() && len(r.lastHolders()) == 0 {
+		if !r.needsShowing() {
 			continue
 		}
 		if err := r.ask(context.Background(), d.running.operator(), d.running.HasVoucher(log)); err != nil {
@@ -147,8 +151,11 @@ func (r removal) ask(ctx context.Context, o operator.Operator, unvouched bool) e
 // A follower that has only been listed as a voter may lack it, so a replica counts once it has earned its vote.
 func endOf(log *layout.Log, survey operator.Survey) kt.Size {
 	sealed := slices.ContainsFunc(log.Replicas(), func(n *layout.Node) bool { return survey[n.Name].State != nil && survey[n.Name].State.Sealed })
-	loaded := func(replica string) bool { return hasLoaded(survey[replica]) && survey[replica].State.Voting }
-	if voters := log.VotingCells(); !sealed && 2*operator.Fewest(log, voters, loaded) <= len(voters) {
+	earned := map[string]bool{}
+	for _, n := range log.Replicas() {
+		earned[n.Name] = hasLoaded(survey[n.Name]) && survey[n.Name].State.VotesAs(n)
+	}
+	if voters := log.VotingCells(); !sealed && 2*operator.Fewest(log, voters, func(replica string) bool { return earned[replica] }) <= len(voters) {
 		return 0
 	}
 	return mostEpochs(log, survey)

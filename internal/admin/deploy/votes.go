@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -113,4 +114,24 @@ func judgeHandOver(before, after *layout.Log, answering []string, leader *protoc
 func errWouldStop(log *layout.Log, awaited *layout.Node) error {
 	return api.Errorf(api.Unavailable, "this would stop the updates of log %q while %s is down or copying, or does not count, so nothing was changed: "+
 		"wait until status shows it ready; if its machine is gone, first start it on another", log.Name, awaited.Name)
+}
+
+// dateVotes sets each voter's VotesSince, in a layout that will have some revision if it gives anyone a vote. Before is nil for a new cluster.
+func dateVotes(before, after *layout.Cluster, revision uint64) {
+	for _, was := range cmp.Or(before, new(layout.Cluster)).Logs {
+		log := after.Log(was.Name)
+		if log == nil {
+			continue
+		}
+		since := map[string]uint64{}
+		for _, n := range layout.ReplicasOf(was.VotingCells()) {
+			since[n.Name] = n.VotesSince
+		}
+		for _, n := range layout.ReplicasOf(log.VotingCells()) {
+			var voted bool
+			if n.VotesSince, voted = since[n.Name]; !voted {
+				n.VotesSince = revision
+			}
+		}
+	}
 }

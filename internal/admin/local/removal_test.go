@@ -10,7 +10,6 @@ import (
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/operator"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -134,7 +133,6 @@ func TestFollowersThatAreGivenVotesDoNotSayWhereTheLogEnds(t *testing.T) {
 }
 
 func TestFormerVotersThatAreGivenVotesDoNotSayWhereTheLogEnds(t *testing.T) {
-	knownbug.Expect(t, "init gave <nil>")
 	r := up(t, local.Shape{Cells: 3})
 	for i, voter := range []string{"old-c-1", "old-b-1"} {
 		r.must(r.Change(func(s *deploy.Spec) { s.Logs[0].Cells[2-i].Upstream = "a" }))
@@ -142,6 +140,26 @@ func TestFormerVotersThatAreGivenVotesDoNotSayWhereTheLogEnds(t *testing.T) {
 		r.eventually("it is listed as a follower", func() bool { u, err := r.vitals(voter); return err == nil && u.Revision == r.Revision() })
 	}
 	r.promoteBesideAStoppedVoter()
+}
+
+// They see neither the revisions that take their votes, nor any between those and the last.
+func TestFormerVotersThatSleptThroughTheirTimeAsFollowersDoNotSayWhereTheLogEnds(t *testing.T) {
+	r, sleepers := up(t, local.Shape{Cells: 3}), []string{"old-c-1", "old-b-1"}
+	for i, voter := range sleepers {
+		r.must(r.Pause(voter))
+		r.must(r.Change(func(s *deploy.Spec) { s.Logs[0].Cells[2-i].Upstream = "a" }))
+		must(r.Reload())
+	}
+	r.update()
+	r.must(r.Stop(r.Context(), "old-seq-1", "old-a-1"))
+	for i := range sleepers {
+		r.must(r.Change(func(s *deploy.Spec) { s.Logs[0].Cells[1+i].Upstream = "" }))
+		must(r.Reload())
+	}
+	for _, voter := range sleepers {
+		r.must(r.Resume(voter))
+	}
+	r.initRefuses(unshown, withoutFirstCell)
 }
 
 func (r *rig) promoteBesideAStoppedVoter() {

@@ -284,7 +284,7 @@ func (f *Follower) State() protocol.ReplicaState {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	state := f.state
-	state.Voting = state.Voting && !f.votedAhead()
+	state.Voting = state.Voting && f.holdsVote(f.Place()) && !f.votedAhead()
 	return state
 }
 

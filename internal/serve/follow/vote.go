@@ -6,6 +6,7 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/serve/cell"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
@@ -15,30 +16,39 @@ const (
 	revote = 200 * time.Millisecond
 )
 
-// keepVoteEarned earns the replica's vote after it has started, and again once it has gained partitions, on which others have
-// voted for its cell. It does that before there is an epoch to vote on, since after a cold start the leader waits for it.
+// keepVoteEarned earns the replica's vote after it has started, again once it has gained partitions, on which others have
+// voted for its cell, and again after any time as a follower. It does that before there is an epoch to vote on, since after
+// a cold start the leader waits for it.
 func (l *life) keepVoteEarned(ctx context.Context) error {
 	for !l.Place().Votes() || l.State().Sealed { // nothing signals a change of layout
 		if err := host.Sleep(ctx, l.env.Host, time.Second); err != nil {
 			return err
 		}
 	}
-	for {
+	for ctx.Err() == nil {
 		var kept epoch.Range
-		err := l.until(ctx, host.Forever, func() bool {
+		var place *cell.Place
+		if l.until(ctx, time.Second, func() bool {
 			l.mu.Lock()
 			defer l.mu.Unlock()
-			kept = l.files.Keeps()
-			return l.roster.Stamp().Joined && kept.Len() > 0 && !l.earned.Covers(kept)
-		})
-		if err == nil {
-			err = l.earnVote(ctx, kept)
+			if kept, place = l.files.Keeps(), l.Place(); !l.holdsVote(place) {
+				l.earned, l.state.Voting = epoch.Range{}, false
+			}
+			return place.Votes() && l.roster.Stamp().Joined && kept.Len() > 0 && !l.earned.Covers(kept)
+		}) != nil {
+			continue
 		}
-		if err != nil {
+		if err := l.earnVote(ctx, kept); err != nil {
 			return err
 		}
-		l.update(func(s *protocol.ReplicaState) { l.earned = kept; l.limitVote(s) })
+		l.update(func(s *protocol.ReplicaState) { l.earned, s.VotesSince = kept, place.Self.VotesSince; l.limitVote(s) })
 	}
+	return ctx.Err()
+}
+
+// holdsVote reports whether a layout still gives the replica the vote that it last earned. The caller holds Follower.mu.
+func (f *Follower) holdsVote(place *cell.Place) bool {
+	return place.Votes() && place.Self.VotesSince == f.state.VotesSince
 }
 
 // limitVote forgets the vote on partitions that the store no longer keeps. Other nodes take a replica that is
@@ -100,7 +110,7 @@ func (l *life) awaitBallot(ctx context.Context) (pending *protocol.Ballot, err e
 func (l *life) pendingBallot() *protocol.Ballot {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.state.Phase == protocol.Forked || !l.Place().Votes() || l.earned.Len() == 0 || l.votedAhead() {
+	if l.state.Phase == protocol.Forked || !l.holdsVote(l.Place()) || l.earned.Len() == 0 || l.votedAhead() {
 		return nil
 	}
 	return l.ballot

@@ -8,6 +8,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/serve/cell"
 	"keyferry.example/keyferry/internal/transport/protocol"
@@ -40,8 +41,9 @@ var (
 
 // quorum is whom a server asks, by one layout.
 type quorum struct {
-	place  *cell.Place
-	digest uint64
+	holders map[string]*layout.Node // the voters, by name
+	place   *cell.Place
+	digest  uint64
 	// voters are one partition's holders. A head needs most of every partition's, so any will do.
 	voters []string
 	gap    time.Duration
@@ -56,9 +58,10 @@ func (k *Keeper) quorum() *quorum {
 		return q
 	}
 	log, partition := place.Log, place.Anchor()
-	q := &quorum{place: place, digest: protocol.VotersDigest(log), gap: leastFenceGap, servers: len(log.Replicas()) + len(log.Lookups)}
+	q := &quorum{place: place, holders: map[string]*layout.Node{}, digest: protocol.VotersDigest(log), gap: leastFenceGap, servers: len(log.Replicas()) + len(log.Lookups)}
 	for _, c := range log.VotingCells() {
-		q.voters = append(q.voters, c.Holder(partition).Name)
+		voter := c.Holder(partition)
+		q.voters, q.holders[voter.Name] = append(q.voters, voter.Name), voter
 		q.gap = max(q.gap, voterGap*time.Duration(len(log.Entrances())/len(c.Replicas)))
 	}
 	k.lastQuorum.Store(q)
@@ -194,7 +197,7 @@ func (k *Keeper) ServeFence(context.Context, *rpc.None) (*protocol.VotersFence, 
 func (k *Keeper) pollVoters() ([]*protocol.ReplicaState, error) {
 	q := k.quorum()
 	voters, err := askMost(k.env.Host, q.voters, func(voter string) *protocol.ReplicaState {
-		if state := k.stateOf(voter); state != nil && state.Voting { // until then, its disk may be old
+		if state := k.stateOf(voter); state != nil && state.VotesAs(q.holders[voter]) { // until then, its disk may be old
 			return state
 		}
 		return nil

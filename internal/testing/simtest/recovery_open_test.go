@@ -25,7 +25,6 @@ func TestARecoveryWithoutWitnessesAsksBeforeItEndsALogAtAStaleCopy(t *testing.T)
 
 // An account service resolves a conflict of the kind "recovered" unasked, which would publish the revoked key again.
 func TestARowIsInConflictWithAPhonesWriteAfterAStolenLogsTrustedHead(t *testing.T) {
-	knownbug.Expect(t, "but got conflict recovered")
 	r := startRescue(t, 1)
 	r.expectRows("alice revoked 1 = saved old:0")
 	trusted := r.backUp("old")

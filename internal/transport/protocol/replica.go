@@ -330,6 +330,8 @@ type ReplicaState struct {
 	MoveRate  float64       `json:"move_rate"` // tombstones a second, lately
 	DiskBytes int64         `json:"disk_bytes"`
 	Rebuilds  uint64        `json:"rebuilds"` // after damage or a root mismatch, since it started
+	// VotesSince is that of its layout.Node when it earned its vote. Release 0.7.0 never says.
+	VotesSince uint64 `json:"votes_since,omitempty"`
 	// Unaudited says that it can answer no phone, for want of a head from the log's auditor.
 	Unaudited bool `json:"unaudited,omitempty"`
 	// AuditLag is how much older the auditor's last entry is than the log's. MaxAuditLag is zero unless the log is in auditing mode, and in release 0.5.0.
@@ -358,6 +360,10 @@ type ReplicaState struct {
 	// Waiting says why it cannot copy, or has no vote yet. It reads on from the word "waiting".
 	Waiting string `json:"waiting,omitempty"`
 }
+
+// VotesAs reports whether the replica has earned its vote since a layout last made it a voter. It may not have seen
+// the revisions that took an earlier vote away and gave it another, and may lack the epochs of that time.
+func (s *ReplicaState) VotesAs(n *layout.Node) bool { return s.Voting && s.VotesSince == n.VotesSince }
 
 // Within reports whether the replica holds no epoch that another node lacks, given how many heads
 // that node has, and the chain of its last epoch.
