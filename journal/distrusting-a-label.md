@@ -15,6 +15,8 @@ Every call flags every other value, and the absence. The distrust ends in two wa
 1. The label is seen to have a sound value, which the directory does not list as replaced.
 2. The app acknowledges the answer inside a `RevertedError`, and no recovery has come since that lookup.
 
+Its record outlasts that end, so that [a revived value stays flagged](bugs/a-revived-key-lost-its-flag-once-the-distrust-ended.md).
+
 ## Why it is safe
 
 The mark flags every answer until the caveat is stored, and the distrust is stored with the caveat. So there is no gap.

@@ -34,7 +34,6 @@ acknowledged. They now require the flag, and then end it by a check or a save: `
 - An owner that checked a repair before its first `Monitor` distrusted the label again on reading the copy. The mark now trusts a checked value.
   `TestAnOwnersCheckOutlastsItsFirstReadingOfTheCopy` failed before.
 
-**Still open,** found by a tester of the fixes, a model. If an app expects the revived value itself and then reads the label, the distrust ends,
-and `Unexpect` does not bring it back. `TestUnexpectBringsTheFlagBackThoughTheLabelWasReadMeanwhile` shows that, and is expected to fail.
+[Two more faults](a-revived-key-lost-its-flag-once-the-distrust-ended.md) came of deleting a distrust at its end.
 
 **Cost.** Each contact that saw a loss must check that label once, even after an honest repair.

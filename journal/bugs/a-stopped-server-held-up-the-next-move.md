@@ -29,12 +29,10 @@ A phone whose clock had stopped too then got a revoked key. We had thought that 
 A superseded process now does not resign. It has proof that another process has run under its name, and cannot know that the other holds no lease.
 To leave out a resignation only keeps a name enrolled, and that can only make a move wait. So the change cannot let the fence pass any server.
 
-The price is that the second fault above is [open again](../../docs/known-issues.md), at class 3: the move waits until the operator declares the server off.
-A sound cure must record that a name has two processes, which changes the sequencers' state. By reading, an earlier machine that enrols and is then stopped by a signal,
-before it hears that it is superseded, still releases the name until its replacement next renews.
+That brought the second fault above back, and an earlier machine that was stopped by a signal still released the name. [A later fix](an-earlier-machine-resigned-for-its-replacement.md) mends both.
 
 **Cost.** Up to ten bytes for each server in a renewal. A copy of a resigned process's memory is not enrolled for ten minutes, and rests on the clocks meanwhile, as any clone does.
 
 **Tests.** These fail without their fixes: `TestAServerResignsHoweverItIsStopped`, `TestARenewalThatWaitedInAPausedUpstreamEnrolsNoServerThatHasResigned`, `TestAResignationWaitsOutAnElection`,
 `TestASupersededFollowerDoesNotReleaseItsReplacement` and `TestAnEarlierMachinesResignationsCostItsReplacementNoLease`.
-`TestASupersededFollowerLetsItsReplacementResign` is expected to fail. The tester's script for the class 1 fault passes on real processes, as does its control. [The seeds and cases](../leases-after-the-fixes.md) are listed together.
+The tester's script for the class 1 fault passes on real processes, as does its control. [The seeds and cases](../leases-after-the-fixes.md) are listed together.

@@ -31,6 +31,8 @@ a change, although the app had never heard that it was withheld. A true copy is 
 its log or 64 later versions were withheld too. The expectation now notes that, and ends in `CaveatOverdue`. A story with a recovery and
 `TestAnExpectedValueThatIsWithheldAmongTooManyIsNoAlarm` failed before.
 
-**What remains.** A version from before the device joined is not asked for again, so a copy is not compared with it if it is withheld.
+**A version from before the device joined,** found by reading. The device asked again only for versions that it had reported, and reports none of those. So one that joined by an update just after a move missed a false copy,
+if that or the value before it was withheld. It now asks again for every version that it could not read, and still reports no early one. This only adds checks, which end in the verdict that the device reaches with no proxy.
+Three stories of `TestACopyIsComparedThoughAVersionFromBeforeTheDeviceJoinedIsWithheld` failed before. The app is not told that such a version is withheld, so a log that withholds it for good hides the copy from that device, which took a later value on trust anyway.
 
 **Cost.** About 150 bytes of state for each check that waits.

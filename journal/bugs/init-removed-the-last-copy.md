@@ -32,6 +32,18 @@ A voter that becomes a follower now counts as removed, and the voters that stay 
 **Lookup cells.** One revision could replace every replica of them, and phones were then sent only to machines with no data. `init` refuses that while any of the old ones runs.
 We did not ask for a holder of each partition, as for lookup servers, since that would forbid shrinking a log's only lookup cell, which serves through the change. The test is `TestNoRevisionLeavesPhonesOnlyNewLookupCells`.
 
-**Open.** A voter that is demoted keeps its earned vote for as long as its process lives. A later tester, a model, promoted two such cells again once they were stale, and `init` believed them.
-`TestFormerVotersThatAreGivenVotesDoNotSayWhereTheLogEnds` is an expected failure. Clearing the vote at a demotion is not enough, since a replica that was paused may never see that revision. The vote should name the revision from which it has been held.
-The check of a rollback and the fence trust the same flag, and nobody has tried them with it.
+## Former voters
+
+**How it showed.** A voter that was demoted kept its earned vote for as long as its process lived. A later tester, a model, promoted two such cells again once they were stale, and `init` believed them.
+The check for a rollback, and a stand-in's poll of the voters, trusted the same flag.
+
+**Fix.** `init` dates each vote that it gives, in the replica's `votes_since`. A replica reports the date under which it earned its vote, and earns it again when that changes or it has been a follower.
+All three askers compare the report with their own files. The date is the replica's and not the cell's, so it covers one that is removed and listed again too.
+
+**Argument.** Equal dates mean that every revision between the earning and the asker's lists the replica as a voter, which is what each asker had assumed. The change only withholds votes and words.
+
+**Options not built.** Clearing the vote at a demotion misses a replica that was paused meanwhile. Clearing it at any skipped revision misses one that has yet to reload, and would take every vote at once when an operator copies two revisions together.
+
+**Tests.** `TestFormerVotersThatAreGivenVotesDoNotSayWhereTheLogEnds` and `TestFormerVotersThatSleptThroughTheirTimeAsFollowersDoNotSayWhereTheLogEnds`, on real processes, fail without it. No test drives the other two askers with a former voter.
+
+**Cost.** A replica of 0.7.0 reports no date. So if this release's `init` gives it a vote, its ballots count, but those three askers pass it over until it is upgraded.

@@ -1,0 +1,30 @@
+# An earlier machine resigned for its replacement
+
+Class 1, if the replacement's clocks and the phone's stop too. **Found** by reading, after [the resignations' second design](a-stopped-server-held-up-the-next-move.md).
+
+**How it showed.** A follower was replaced, and its replacement was cut off. The earlier machine booted and was stopped with a signal. A move then passed the replacement.
+If the earlier machine exited as superseded instead, the replacement could never resign.
+
+**Cause.** A name has one enrolment, which goes to the last process to start, and that is not always the one that the name leads to.
+
+**Fix.** The leader releases a listed server only once it has dialled the listed address, and found the resigning process there. A process now has one number for its leases and for that call.
+A superseded process says that it has resigned in a last renewal, which releases nobody. A server that renews takes over the enrolment of a process that has resigned.
+
+**Argument.** The call only adds a condition to a release, and a name that stays enrolled can only make a move wait. A takeover changes which process is enrolled, and never whether the name is.
+The one that takes over can then release the name, but only from the listed address, and the process that it displaced answers alone for no label. No command or snapshot changed, so 0.7.0's sequencers compute the same state.
+
+**Options not built.**
+
+| Option | Verdict |
+| --- | --- |
+| Enrol each process | A crashed process never resigns, so each server that had ever crashed would have to be declared off. |
+| Release the name for whichever process is at the address | A leader with old files would find the earlier machine there, and release a replacement that it protects today. |
+| Dial before a process takes an enrolment, and count only its acknowledgements | It would close the gap below. But a server that the leader cannot dial would then stop every move after one crash. |
+
+**What is left.** While an earlier machine runs, it acknowledges for its replacement, as a replacement does for it. `TestAnEarlierMachineThatRunsLetsNoMovePassItsReplacement` is expected to fail.
+A removed name has no address, so any process that is enrolled under it can release it. A takeover rests on the leader's memory, so it needs a renewal before the leader changes.
+
+**Tests.** `TestAnEarlierMachineThatIsStoppedDoesNotReleaseItsReplacement` and `TestASupersededFollowerLetsItsReplacementResign` failed before.
+`TestAReplacementResignsOnceItsEarlierMachineHasBeenStopped` passed before, and holds the fix to its takeover.
+
+**Cost.** One handshake for each resignation. A listed server of 0.7.0 has two numbers, so a move waits for one that is stopped until it returns or is declared off.
