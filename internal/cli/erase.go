@@ -93,10 +93,13 @@ type erasedJSON struct {
 }
 
 func (a *app) erase(ctx context.Context, f *deploy.Folder, labels [][]byte, subject string, o eraseOptions) error {
-	erasureLog := f.ErasureLog(operatorOf(f))
-	erasureLog.IncludingLater = o.includingLater
+	var attempt *erasurelog.Attempt
 	err := a.during("looking for earlier erasures", func() (err error) {
-		erasureLog.Spared, err = planRepeat(ctx, f, erasureLog, labels, o)
+		if attempt, err = f.ErasureLog(operatorOf(f)).Begin(ctx, labels); err != nil {
+			return fmt.Errorf("nothing was erased: the record of erasures does not show whether this is a repeat: %w\nMend a damaged file, or move it out of erasures/", err)
+		}
+		attempt.IncludingLater = o.includingLater
+		attempt.Spared, err = planRepeat(ctx, f, attempt.Log, labels, o)
 		return err
 	})
 	unplanned, partly := errors.AsType[unplannedError](err)
@@ -105,7 +108,7 @@ func (a *app) erase(ctx context.Context, f *deploy.Folder, labels [][]byte, subj
 	}
 	var unchecked map[string]bool
 	if err == nil && !o.includingUnknown {
-		unchecked, err = checkKnown(ctx, f, erasureLog, labels)
+		unchecked, err = checkKnown(ctx, f, attempt.Log, labels)
 	}
 	if err := cmp.Or(err, ctx.Err()); err != nil {
 		return err
@@ -114,7 +117,7 @@ func (a *app) erase(ctx context.Context, f *deploy.Folder, labels [][]byte, subj
 	var erasure operator.Erasure
 	failure := a.during("erasing", func() (err error) {
 		// The folder is checked again last, when every server that it knows has just answered.
-		entry, erasure, err = erasureLog.Erase(ctx, labels, o.reference, func(ctx context.Context) error { return f.CheckCurrent(ctx, deploy.MostSequencers) })
+		entry, erasure, err = attempt.Erase(ctx, labels, o.reference, func(ctx context.Context) error { return f.CheckCurrent(ctx, deploy.MostSequencers) })
 		if err != nil {
 			return err
 		}

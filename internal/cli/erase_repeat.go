@@ -24,9 +24,6 @@ func (e unplannedError) Unwrap() error { return e.error }
 // planRepeat returns what an erasure is to keep of the labels for which it repeats an earlier one.
 // It fails if one of them has a later value, unless the operator has asked to spare those.
 func planRepeat(ctx context.Context, f *deploy.Folder, erasureLog *erasurelog.Log, labels [][]byte, o eraseOptions) (operator.Spared, error) {
-	if err := erasureLog.Begin(ctx, labels); err != nil {
-		return nil, fmt.Errorf("nothing was erased: the record of erasures does not show whether this is a repeat: %w\nMend a damaged file, or move it out of erasures/", err)
-	}
 	isNew := func(label []byte) bool { return !erasureLog.Repeats(label, o.includingLater, o.reference) }
 	if i := slices.IndexFunc(labels, isNew); i >= 0 && o.sparingLater {
 		return nil, fmt.Errorf("nothing was erased: no erasure names %q, so there is none to repeat", labels[i])

@@ -78,7 +78,11 @@ func (r *rig) add(accounts int) {
 
 func (r *rig) erase(label string) error {
 	r.want[label] = ""
-	_, _, err := r.cluster.ErasureLog(r.operator).Erase(r.Context(), [][]byte{[]byte(label)}, "", func(context.Context) error { return nil })
+	labels := [][]byte{[]byte(label)}
+	attempt, err := r.cluster.ErasureLog(r.operator).Begin(r.Context(), labels)
+	if err == nil {
+		_, _, err = attempt.Erase(r.Context(), labels, "", context.Cause)
+	}
 	return err
 }
 

@@ -17,13 +17,26 @@ import (
 
 var errUnread = api.Errorf(api.Unavailable, "too few nodes answered when the record of erasures was read, so this may repeat an erasure, and was only recorded")
 
+// Attempt is one attempt at erasing some labels. Its index knows only of those.
+type Attempt struct {
+	*Log
+	// Spared has the values that Erase is to keep.
+	Spared operator.Spared
+	// IncludingLater goes into the attempt's record.
+	IncludingLater bool
+
+	starts map[string]operator.Start // from before the index was read
+	stream *stream                   // by which the keepers' records were read
+}
+
 // Begin reads the record for an attempt at an erasure. It first reads where each log stands. If the record then shows no earlier
 // attempt, none had completed by those heads, so none of their values is the next holder's.
-// The index then knows only of the given labels.
-func (t *Log) Begin(ctx context.Context, labels [][]byte) (err error) {
-	t.starts = t.readStarts(ctx)
-	t.stream, err = t.sift(ctx, labels)
-	return err
+func (t *Log) Begin(ctx context.Context, labels [][]byte) (_ *Attempt, err error) {
+	a := &Attempt{Log: t.folder.Open(t.operator), starts: t.readStarts(ctx)}
+	if a.stream, err = a.sift(ctx, labels); err != nil {
+		return nil, err
+	}
+	return a, nil
 }
 
 // readStarts falls back on the heads that the folder has seen, for a log whose nodes are silent.
@@ -41,11 +54,8 @@ func (t *Log) readStarts(ctx context.Context) map[string]operator.Start {
 }
 
 // newEntry returns what the command knows of an attempt before it begins.
-func (t *Log) newEntry(ctx context.Context, labels [][]byte, reference string) *Entry {
+func (t *Attempt) newEntry(labels [][]byte, reference string) *Entry {
 	e := &Entry{Reference: reference, IncludingLater: t.IncludingLater, Unsure: t.partial, Starts: t.starts, Sizes: map[string]kt.Size{}}
-	if e.Starts == nil {
-		e.Starts = t.readStarts(ctx)
-	}
 	for log, start := range e.Starts {
 		if e.Sizes[log] = 0; start.Latest {
 			e.Sizes[log] = start.Size
@@ -63,9 +73,9 @@ func (t *Log) newEntry(ctx context.Context, labels [][]byte, reference string) *
 
 // Erase erases labels in every log, and succeeds once the servers have purged them, check has passed, and the keepers have confirmed the record.
 // It returns no entry if the erasure could not be recorded in the folder, and so never began.
-// Begin must have run, unless no erasure has ever named the labels.
-func (t *Log) Erase(ctx context.Context, labels [][]byte, reference string, check func(context.Context) error) (*Entry, operator.Erasure, error) {
-	entry, err := t.folder.startErasure(labels, t.Spared, t.newEntry(ctx, labels, reference), t.operator.Host.Now())
+// The labels are those that Begin was given, or some of them.
+func (t *Attempt) Erase(ctx context.Context, labels [][]byte, reference string, check func(context.Context) error) (*Entry, operator.Erasure, error) {
+	entry, err := t.folder.startErasure(labels, t.Spared, t.newEntry(labels, reference), t.operator.Host.Now())
 	if err != nil {
 		return nil, operator.Erasure{}, fmt.Errorf("the erasure log: %w (nothing was erased)", err)
 	}
@@ -98,27 +108,18 @@ func (t *Log) Erase(ctx context.Context, labels [][]byte, reference string, chec
 }
 
 // send holds an erasure back if the record could not be read whole, since a log that has come back since would destroy a later value.
-func (t *Log) send(ctx context.Context, labels [][]byte, e *Entry) (operator.Erasure, error) {
+func (t *Attempt) send(ctx context.Context, labels [][]byte, e *Entry) (operator.Erasure, error) {
 	if t.partial {
 		return t.operator.Unsent(errUnread), errUnread
 	}
-	checkAlone, err := t.watchRivals(e.ID)
-	if err != nil {
-		return t.operator.Unsent(err), err
-	}
-	return t.operator.EraseWithin(ctx, labels, operator.Extent{Spared: t.Spared, Starts: e.Starts, CheckAlone: checkAlone})
+	return t.operator.EraseWithin(ctx, labels, operator.Extent{Spared: t.Spared, Starts: e.Starts, CheckAlone: t.watchRivals(e.ID)})
 }
 
 // watchRivals returns the operator.Extent.CheckAlone of the attempt with some ID. An attempt completes only once the keepers have
 // its outcome, so it is enough to follow their records from where Begin stopped. A fill that had the attempt, or its withdrawal, counts as a rival.
-func (t *Log) watchRivals(id string) (_ func(context.Context, [][]byte) error, err error) {
-	keepers := t.stream
-	if keepers == nil {
-		if keepers, err = t.newStream(nil); err != nil {
-			return nil, err
-		}
-	}
-	rivals, settled := indexRecords(nil), false
+// No keeper need have heard of a withdrawal, so the folder's notes are read too.
+func (t *Attempt) watchRivals(id string) func(context.Context, [][]byte) error {
+	keepers, rivals, settled := t.stream, indexRecords(nil), false
 	keepers.visit = func(record *erasureLogRecord) {
 		if record.Entry != nil && record.Entry.ID != id {
 			rivals.add(sourced{erasureLogRecord: record})
@@ -128,6 +129,13 @@ func (t *Log) watchRivals(id string) (_ func(context.Context, [][]byte) error, e
 		}
 	}
 	return func(ctx context.Context, labels [][]byte) error {
+		notes, err := t.withNotes(nil)
+		if err != nil {
+			return err
+		}
+		for _, sealed := range notes.Records() {
+			keepers.show(sealed)
+		}
 		whole, err := keepers.pull(ctx, erasures.Keepers(t.operator.Layout()))
 		if err != nil {
 			return err
@@ -146,5 +154,5 @@ func (t *Log) watchRivals(id string) (_ func(context.Context, [][]byte) error, e
 			return api.Errorf(api.Unavailable, "too few nodes answered to show that no other attempt has erased the labels since this one began")
 		}
 		return nil
-	}, nil
+	}
 }

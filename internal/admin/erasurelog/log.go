@@ -37,17 +37,11 @@ const KeeperPatience = 5 * time.Second
 // replicas and witnesses keep. Its index is empty until Gather has run.
 type Log struct {
 	Index
-	// Spared has the values that Erase is to keep.
-	Spared operator.Spared
-	// IncludingLater goes into Erase's record.
-	IncludingLater bool
 
 	folder   *Folder
 	operator operator.Operator
 	gathered *erasures.Set
-	partial  bool                      // the nodes that answered may lack some erasures
-	starts   map[string]operator.Start // from before the index was read, if Begin read it
-	stream   *stream                   // by which Begin read the keepers' records
+	partial  bool // the nodes that answered may lack some erasures
 }
 
 // Open returns the record as an operator reaches it from this folder.

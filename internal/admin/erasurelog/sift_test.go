@@ -33,10 +33,8 @@ func TestAnAttemptHoldsOnlyWhatConcernsItsLabels(t *testing.T) {
 	for _, sealed := range fromFolder.gathered.Records() {
 		keepers.take(sourced{erasureLogRecord: must(must(f.erasureLogCipher()).open(sealed))})
 	}
-	if err := fromFolder.Begin(t.Context(), labels[:count]); err != nil {
-		t.Fatal(err)
-	}
-	for source, index := range map[string]Index{"the folder": fromFolder.Index, "the keepers": indexRecords(keepers.records)} {
+	attempt := must(fromFolder.Begin(t.Context(), labels[:count]))
+	for source, index := range map[string]Index{"the folder": attempt.Index, "the keepers": indexRecords(keepers.records)} {
 		if len(index.entries) != count {
 			t.Errorf("the index from %s has %d labels", source, len(index.entries))
 		}
@@ -59,7 +57,7 @@ func TestAnAttemptRefusesAnEntryThatIsCutShort(t *testing.T) {
 		if err := os.WriteFile(path, whole[:length], 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if erasureLog.Begin(t.Context(), alice) == nil {
+		if _, err := erasureLog.Begin(t.Context(), alice); err == nil {
 			t.Fatalf("%q passes for an entry", whole[:length])
 		}
 	}

@@ -22,16 +22,19 @@ type stream struct {
 func (t *Log) newStream(visit func(*erasureLogRecord)) (*stream, error) {
 	c, err := t.folder.erasureLogCipher()
 	s := &stream{log: t, cipher: c, visit: visit}
-	s.seen = erasures.Sieve(func(sealed []byte) {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		if record, err := c.open(sealed); err != nil {
-			s.unread = err
-		} else if record != nil {
-			s.visit(record)
-		}
-	})
+	s.seen = erasures.Sieve(s.show)
 	return s, err
+}
+
+// show has the visitor see one record.
+func (s *stream) show(sealed []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if record, err := s.cipher.open(sealed); err != nil {
+		s.unread = err
+	} else if record != nil {
+		s.visit(record)
+	}
 }
 
 // pull visits the new records of some keepers. It reports whether every confirmed record has now been visited.

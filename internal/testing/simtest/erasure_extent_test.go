@@ -21,17 +21,19 @@ import (
 type request struct {
 	label, reference string
 	sparing          bool // it says --sparing-later in place of --including-later, if it is a repeat
+	plain            bool // it never says --including-later
 }
 
 var errLater = errors.New("the label may have been saved after its erasure")
 
 // attempt runs a request from a folder. stall runs between its reading of the record and its first write.
 func (q request) attempt(o operator.Operator, folder *deploy.Folder, stall func()) (id string, _ error) {
-	erasureLog, labels := folder.ErasureLog(o), [][]byte{[]byte(q.label)}
-	if err := erasureLog.Begin(ctx, labels); err != nil {
+	labels := [][]byte{[]byte(q.label)}
+	erasureLog, err := folder.ErasureLog(o).Begin(ctx, labels)
+	if err != nil {
 		return "", err
 	}
-	if erasureLog.IncludingLater = true; erasureLog.Repeats(labels[0], true, q.reference) {
+	if erasureLog.IncludingLater = !q.plain; erasureLog.Repeats(labels[0], !q.plain, q.reference) {
 		repeat, err := (&recovery.Recovery{Operator: o, ErasureLog: erasureLog, State: sim.NewDisk(0)}).PlanRepeat(ctx, labels)
 		switch {
 		case err != nil:
@@ -41,7 +43,7 @@ func (q request) attempt(o operator.Operator, folder *deploy.Folder, stall func(
 		case len(repeat.Unsparable) > 0:
 			return "", errUnsparable
 		}
-		erasureLog.Spared, erasureLog.IncludingLater = repeat.Spared, !q.sparing
+		erasureLog.Spared, erasureLog.IncludingLater = repeat.Spared, !q.sparing && !q.plain
 	}
 	stall()
 	entry, erasure, err := erasureLog.Erase(ctx, labels, q.reference, context.Cause)
@@ -269,6 +271,7 @@ func TestARecoveryAsksAboutAFailedErasureWhoseLogHasRetired(t *testing.T) {
 				r.withdraw(id)
 			} else {
 				r.refuses(wanting(job, id), `the values of ["alice"]`)
+				r.reference = "anew"
 				job = wanting(job, id, r.attemptToErase("alice"))
 			}
 			r.recover(job)
@@ -341,24 +344,30 @@ func TestARepeatReadsItsLabelsABatchAtATime(t *testing.T) {
 func TestAFastClockHidesNoErasureThatARecoveryLacked(t *testing.T) {
 	for _, fate := range []string{"killed", "failed"} {
 		t.Run(fate, func(t *testing.T) {
-			r := startRescue(t, 1)
-			r.set("alice", "personal")
-			own, colleague := r.folder, r.colleague()
-			r.folder, r.operatorSkew = colleague, time.Hour
-			net := r.operator.Net
-			r.operator.Net = unsharing{net}
-			var id string
-			if fate == "killed" {
-				id = r.killErasure("alice")
-			} else {
-				id = r.eraseUnheard(colleague, "alice")
-			}
-			r.folder, r.operator.Net = own, net
-			r.recover(r.job("new", r.kill("old")))
+			r, colleague, id := recoverWithoutErasure(t, fate)
 			r.gatherErasureLog(colleague)
 			r.checkUnapplied(id)
 		})
 	}
+}
+
+// recoverWithoutErasure leaves an erasure only in a colleague's folder, whose clock is an hour ahead.
+func recoverWithoutErasure(t *testing.T, fate string) (r *rescue, colleague *deploy.Folder, id string) {
+	r = startRescue(t, 1)
+	r.set("alice", "personal")
+	own := r.folder
+	colleague = r.colleague()
+	r.folder, r.operatorSkew = colleague, time.Hour
+	net := r.operator.Net
+	r.operator.Net = unsharing{net}
+	if fate == "killed" {
+		id = r.killErasure("alice")
+	} else {
+		id = r.eraseUnheard(colleague, "alice")
+	}
+	r.folder, r.operator.Net = own, net
+	r.recover(r.job("new", r.kill("old")))
+	return r, colleague, id
 }
 
 // The later erasure is sure to cover her value, and the earlier one may.
@@ -368,6 +377,7 @@ func TestARecoveryAsksAboutAllOfALabelsFailedErasuresAtOnce(t *testing.T) {
 	earlier := r.failToErase("alice", "old-a-1")
 	r.migrate("old", operator.Pace{})
 	r.retire("old")
+	r.reference = "anew"
 	later := r.failToErase("alice", "new-a-1")
 	dead := r.kill("new")
 	job := r.job(r.addLog(), dead)

@@ -60,7 +60,7 @@ func repeatErasure(t *testing.T, story string) {
 	}
 	before, during, _ := strings.Cut(story, "|")
 	play(before)
-	job, erasureLog, alice := r.job(""), r.folder.ErasureLog(r.operator), asBytes([]string{"alice"})
+	job, erasureLog, alice := r.job(""), r.begin(r.folder, r.operator, "alice"), asBytes([]string{"alice"})
 	r.need(second(job.ErasureLog.Gather(ctx, nil, false)))
 	repeat, err := job.PlanRepeat(ctx, alice)
 	if r.need(err); len(repeat.Later) > 0 != strings.Contains(before, "save") || len(repeat.Unsparable) > 0 {
@@ -106,9 +106,8 @@ func TestAnErasureThatCouldNotReadTheRecordDestroysNoLaterValue(t *testing.T) {
 			r.set("alice", "later")
 			r.Sleep(time.Second)
 			colleague := r.colleague()
-			erasureLog := colleague.ErasureLog(r.operator)
 			r.Net.Partition([]*sim.Machine{r.Machine("operator")}, r.machines(r.Layout.Nodes()))
-			r.need(second(erasureLog.Browse(ctx)))
+			erasureLog := r.begin(colleague, r.operator, "alice")
 			if then == "nothing" {
 				r.Net.Heal()
 			}
@@ -136,8 +135,7 @@ func TestAnEmptiedReplicaDoesNotMakeARepeatPassForAFirstErasure(t *testing.T) {
 	r.Net.Partition([]*sim.Machine{r.Machine("operator"), r.Machine(emptied)}, others)
 	r.empty(emptied)
 	r.Sleep(time.Second)
-	erasureLog := r.colleague().ErasureLog(r.operator)
-	r.need(second(erasureLog.Browse(ctx)))
+	erasureLog := r.begin(r.colleague(), r.operator, "alice")
 	r.Net.Heal()
 	if _, _, err := erasureLog.Erase(ctx, asBytes([]string{"alice"}), "", context.Cause); !api.Is(err, api.Unavailable) {
 		t.Errorf("the erasure gave %v", err)

@@ -431,7 +431,7 @@ func runErasureSeed(t *testing.T, seed uint64) {
 			c.Operator.Host.Go(func() {
 				c.Sleep(c.Between(0, 15*time.Second))
 				c.persist(func() error {
-					entry, _, err := folder.ErasureLog(c.operator).Erase(ctx, [][]byte{[]byte(label)}, "", context.Cause)
+					entry, _, err := c.begin(folder, c.operator, label).Erase(ctx, [][]byte{[]byte(label)}, "", context.Cause)
 					if err == nil {
 						recorded[entry.ID] = true
 						c.checkPurged(label)

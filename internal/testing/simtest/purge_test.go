@@ -181,7 +181,7 @@ func TestAReplicaThatReturnsWithAnOldDiskDuringAnErasurePurgesAgain(t *testing.T
 		c.After(5*time.Second, func() { c.Net.Intercept = nil })
 		return nil
 	}
-	_, _, err := newFolder(t).ErasureLog(c.operator).Erase(ctx, [][]byte{[]byte(label)}, "", afterThePurge)
+	_, _, err := c.begin(newFolder(t), c.operator, label).Erase(ctx, [][]byte{[]byte(label)}, "", afterThePurge)
 	c.must(err)
 	c.checkPurged(label)
 }

@@ -81,7 +81,7 @@ func TestTheRepeatOfALateErasureAsksAboutAFirstVersionThatIsLater(t *testing.T) 
 
 // eraseSparing does what `keyferry erase alice --sparing-later` does.
 func (r *rescue) eraseSparing(meanwhile func()) error {
-	job, erasureLog := r.job(""), r.folder.ErasureLog(r.operator)
+	job, erasureLog := r.job(""), r.begin(r.folder, r.operator, "alice")
 	r.need(second(job.ErasureLog.Gather(ctx, nil, false)))
 	repeat, err := job.PlanRepeat(ctx, asBytes([]string{"alice"}))
 	if r.need(err); len(repeat.Unsparable) > 0 {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,6 +14,7 @@ import (
 
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/admin/erasurelog"
 	"keyferry.example/keyferry/internal/admin/recovery"
 	"keyferry.example/keyferry/internal/erasures"
 	"keyferry.example/keyferry/internal/host"
@@ -314,13 +314,20 @@ func (r *rescue) eraseFrom(folder *deploy.Folder, labels ...string) error {
 func (r *rescue) eraseOver(net rpc.Network, folder *deploy.Folder, labels ...string) (id string, _ error) {
 	o := r.operator
 	o.Host, o.Net = skewedHost{o.Host, r.operatorSkew}, net
-	erasureLog := folder.ErasureLog(o)
+	erasureLog := r.begin(folder, o, labels...)
 	erasureLog.IncludingLater = r.reference != ""
 	entry, _, err := erasureLog.Erase(ctx, asBytes(labels), r.reference, context.Cause)
 	if entry == nil {
 		r.t.Fatal(err)
 	}
 	return entry.ID, err
+}
+
+// begin reads the record for an attempt at an erasure.
+func (c *cluster) begin(folder *deploy.Folder, o operator.Operator, labels ...string) *erasurelog.Attempt {
+	attempt, err := folder.ErasureLog(o).Begin(ctx, asBytes(labels))
+	c.must(err)
+	return attempt
 }
 
 type skewedHost struct {

@@ -25,9 +25,7 @@ func (s *saga) retryUnheard() {
 	o, colleague := s.operator, s.colleague()
 	o.Host = skewedHost{o.Host, s.operatorSkew}
 	s.Net.Partition([]*sim.Machine{s.Machine("operator")}, s.machines(s.Layout.Nodes()))
-	retry, labels := colleague.ErasureLog(o), asBytes([]string{label})
-	s.need(retry.Begin(ctx, labels))
-	entry, _, _ := retry.Erase(ctx, labels, "", context.Cause)
+	entry, _, _ := s.begin(colleague, o, label).Erase(ctx, asBytes([]string{label}), "", context.Cause)
 	s.Net.Heal()
 	s.gatherErasureLog(colleague)
 	s.failed, s.retries[entry.ID] = append(s.failed, entry.ID), label

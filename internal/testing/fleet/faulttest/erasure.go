@@ -66,7 +66,11 @@ func (as *accounts) draw() *account {
 func (as *accounts) erase(ctx context.Context, a *account) error {
 	as.askAll(ctx, a)
 	r := as.begin(check.Erase, operator, a.label)
-	_, _, err := as.Site.ErasureLog(as.Site.Operator).Erase(ctx, [][]byte{a.label}, "", context.Cause)
+	labels := [][]byte{a.label}
+	attempt, err := as.Site.ErasureLog(as.Site.Operator).Begin(ctx, labels)
+	if err == nil {
+		_, _, err = attempt.Erase(ctx, labels, "", context.Cause)
+	}
 	as.end(r, err)
 	as.askAll(ctx, a)
 	return err
