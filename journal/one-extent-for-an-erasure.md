@@ -28,8 +28,8 @@ Only the last option was built. The others were judged by reading.
 
 - **Order of reads.** An attempt reads each log's head, and then the record. An attempt completes only once the keepers have its outcome. So if a whole record
   has no earlier attempt, none had completed by those heads, and no value up to them is a next holder's. A partial record still sends nothing.
-- **The replica's condition.** `EraseSince` destroys a later value only if the label was in that log at the starting size and has had no mark since. Every attempt that completes
-  leaves a mark where the label lives, so none has completed. The check is part of the rule that makes the write, so no pause lies between them. A stale size only makes it refuse more.
+- **The replica's condition.** `EraseSince` destroys nothing if the label has got a value since the starting size. It first allowed that unless the label had been erased or had arrived since,
+  which [missed a withdrawal](bugs/a-withdrawn-erasure-destroyed-a-later-value.md). The check is part of the rule that makes the write, so no pause lies between them. A stale size only makes it refuse more.
 - **The second look** reads the value first and the keepers' new records after it, and then names the value's opening. If any other erasure has named the label, it exits with 3.
   A label that has a tombstone gets no further value in that log, so it needs no condition.
 - **It ends.** An owner who keeps saving beats three looks at most. The command then exits with 3, and a new reference makes a new erasure.
@@ -57,17 +57,16 @@ The second function for coverage, the rule that dated an erasure by its end if i
 - We first ordered two attempts only by a log that both knew. `TestAValueIsSparedOnceTheFilledLogHasGone` has none, so a log's leaving the cluster now orders them too.
 - A recovery first asked about a label's doubtful erasure only once its sure ones were withdrawn. Seed 82000096 of `TestRecoverySeeds` met that second round, and it now asks about all at once.
 
-## What is left
+## What was left
 
-- Whether an erasure of 0.6.1 came before a fill still goes by clocks. That decides only whether the operator is told to repeat it.
-- A value that is saved after an attempt's mark, and moves while that same command still runs, is destroyed in the next log. No attempt has exited by then.
-- By reading: if a successor is added and a label moves to it while an attempt stalls, the attempt exits with 3, and must be repeated. Otherwise a recovery asks about that copy only while the earlier log can be read.
+Three gaps were closed later: [a value that follows the attempt's own mark](bugs/an-erasure-destroyed-a-value-that-followed-its-own-mark.md),
+[a successor that the command lacked](bugs/an-erasure-lacked-a-successor.md), and [the clocks of 0.6.1](bugs/a-clock-hid-an-erasure-of-0.6.1.md).
 
 ## Seeds that failed for their operator
 
 `TestBackupSeeds` then failed 12 of seeds 0 to 299, and 2 of 200 fresh ones. We first suspected the handling of thefts, but no failing seed that we opened had a thief. Its operator erased an account a second time without `Begin`,
 and with no new reference. So an old, complete erasure passed for a rival, and the failed attempt for that one's repeat. The command always reads the record first, and refuses such a request.
-The simulated operator now follows the command's steps. `Erase` still runs without `Begin` for the fleet and for other stories, which is a state that should go.
+The simulated operator now follows the command's steps. `Erase` has since become a method of the attempt that `Begin` returns, so no test can leave that out.
 
 We should have looked for that mistake elsewhere. Seed 212 of `TestRecoverySeeds` then served an erased value. Its operator had destroyed a later value with a plain attempt, which the command would have refused.
 The attempt was incomplete, so the record took it for a repeat of an older one, and it did not reach the copy in an abandoned log. That step now includes later values under a new reference, as an operator must.

@@ -46,6 +46,8 @@ type LogErasure struct {
 	Size kt.Size `json:"tree_size,omitempty"`
 	// Time is that head's, unless the log is sealed.
 	Time kt.Timestamp `json:"timestamp,omitempty"`
+	// NoUnknownSuccessor says that, by that head, the log had named no successor which the command lacked. Releases up to 0.7.0 did not record it.
+	NoUnknownSuccessor bool `json:"no_unknown_successor,omitempty"`
 	// Confirmed counts the replicas that said that they serve none of the values.
 	Confirmed int `json:"confirmed"`
 	// Stopped is only in erasure logs from 0.3.0, which took a refused connection for a confirmation.
@@ -65,6 +67,7 @@ func (o Operator) Erase(ctx context.Context, labels ...[]byte) (Erasure, error) 
 // EraseWithin is Erase, but for the values beyond an extent.
 func (o Operator) EraseWithin(ctx context.Context, labels [][]byte, extent Extent) (Erasure, error) {
 	erasure := Erasure{Known: make([]bool, len(labels)), Kept: make([]bool, len(labels)), Emptied: map[string][]protocol.Moment{}}
+	rand.Read(extent.marks[:])
 	var errs []error
 	// Oldest first: once a log has erased a value, no mover can carry it to the next.
 	for _, log := range o.standing() {
@@ -83,9 +86,8 @@ func (o Operator) EraseWithin(ctx context.Context, labels [][]byte, extent Exten
 			report.Size = size
 			err = o.confirmErasure(ctx, log, &report)
 			report.Time = o.timeOf(ctx, log, size)
-		}
-		if err == nil {
-			err = o.checkSuccessorKnown(ctx, log)
+			unknown := o.checkSuccessorKnown(ctx, log)
+			report.NoUnknownSuccessor, err = unknown == nil, cmp.Or(err, unknown)
 		}
 		if err == nil && len(errs) == 0 {
 			err = o.checkMarked(ctx, log, marked)
@@ -162,7 +164,7 @@ func (o Operator) timeOf(ctx context.Context, log *layout.Log, size kt.Size) kt.
 }
 
 // checkSuccessorKnown fails if a log has named a successor that the layout lacks, since the values may have moved there.
-// Every replica has the erasure's head by now, and a successor that is named after that gets no erased value.
+// It reads a head that has the erasure, and a successor that is named after that gets no erased value.
 func (o Operator) checkSuccessorKnown(ctx context.Context, log *layout.Log) error {
 	record, err := o.Read(ctx, log.Name, chain.TopicSuccessor.Label(log.ID()))
 	if api.Is(err, api.NotFound) {
@@ -212,7 +214,7 @@ func (o Operator) putErasures(ctx context.Context, log *layout.Log, labels [][]b
 		for k, label := range batches[i] {
 			items[k].Label = label
 			if mark {
-				rand.Read(items[k].Opening[:]) // by which a replica tells a repeat of this call from another erasure
+				items[k].Opening = extent.marks.opening(label)
 			}
 		}
 		results[i], err = o.eraseBatch(ctx, log, items, extent)

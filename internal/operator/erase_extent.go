@@ -28,6 +28,8 @@ type Extent struct {
 	// CheckAlone fails unless the record still has no other new erasure of some labels. If it passes, the attempt may destroy
 	// whatever it has read of them before.
 	CheckAlone func(context.Context, [][]byte) error
+
+	marks markSeed
 }
 
 // Spared says, by label, which values an erasure is to keep.
@@ -88,34 +90,48 @@ func (o Operator) eraseBatch(ctx context.Context, log *layout.Log, items []proto
 		firsts = slices.DeleteFunc(firsts, func(e *erasing) bool {
 			return e.result.Outcome != protocol.Differs && e.result.Outcome != protocol.Present
 		})
-		if batch = firsts; len(batch) == 0 || look == secondLooks {
+		if len(firsts) == 0 || look == secondLooks {
 			return all, nil
 		}
-		if err := o.lookAgain(ctx, log, max(since, all.Size), batch, extent); err != nil {
+		if firsts, all.Size, err = o.lookAgain(ctx, log, max(since, all.Size), firsts, extent); err != nil {
 			return nil, err
 		}
+		batch = firsts
 	}
 }
 
-// lookAgain aims the next writes at the values that some labels have now. It reads the record after the values, so an attempt
-// that completed before one of them was saved is in it.
-func (o Operator) lookAgain(ctx context.Context, log *layout.Log, size kt.Size, batch []*erasing, extent Extent) error {
+// beforeAnyLabel is where an erasure ends in a log that has only later values of a label.
+var beforeAnyLabel = protocol.Moment{Size: 1, Time: 1}
+
+// lookAgain aims the next writes at the values that some labels have at a head of at least some size, which it returns.
+// It reads the record after the values, so an attempt that completed before one of them was saved is in it.
+// It leaves out the labels that this attempt has marked in an earlier log, which need no write.
+func (o Operator) lookAgain(ctx context.Context, log *layout.Log, size kt.Size, batch []*erasing, extent Extent) (next []*erasing, _ kt.Size, _ error) {
 	labels := make([][]byte, len(batch))
 	for i, e := range batch {
 		labels[i] = e.Label
 	}
 	found, err := o.greatestFrom(ctx, log, size, labels)
 	if err != nil {
-		return err
+		return nil, 0, err
+	}
+	later, err := o.followOwnMarks(ctx, log, labels, found, extent.marks)
+	if err != nil {
+		return nil, 0, err
 	}
 	for i, e := range batch {
-		if value, _ := chain.ParseValue(found[i].Value); !found[i].Absent && value.Kind == chain.KindTombstone { // so it gets no further value here
+		switch size = max(size, found[i].View.Size()); {
+		case later[i]:
+			*e.result = protocol.PutResult{Outcome: protocol.Saved, Emptied: beforeAnyLabel}
+			continue
+		case !found[i].Absent && kindOf(found[i]) == chain.KindTombstone: // so it gets no further value here
 			e.intent, e.Value = protocol.Erase, nil
-		} else {
+		default:
 			e.listing(found[i].Opening)
 		}
+		next = append(next, e)
 	}
-	return extent.CheckAlone(ctx, labels)
+	return next, size, extent.CheckAlone(ctx, labels)
 }
 
 // sendErasures sends each label's write, notes its result, and returns the size of a head that shows them all.

@@ -12,24 +12,18 @@ import (
 	"keyferry.example/keyferry/kt/chain"
 )
 
-// overtaken reports whether an EraseSince is to leave a label alone, since it has a value that may follow the erasure's first mark.
-// Every attempt that completes leaves a mark where the label lives, and a move or a recovery leaves the marks behind.
-// So a value is sure to precede them all only if the label was here at the starting size, and has had no mark since.
+// overtaken reports whether an EraseSince is to leave a label alone, since it has got a value after the starting size.
+// Another attempt may have completed before that, or the erasure may have been withdrawn, and only the record of erasures shows either.
 func (p put) overtaken(s *labelAtHead) (protocol.Outcome, bool) {
 	if p.intent != protocol.EraseSince {
 		return 0, false
 	}
 	since, saved := kt.Size(binary.BigEndian.Uint64(p.value)), false
-	for next := kt.Version(s.Count()); next > 0; next-- {
+	for next := kt.Version(s.Count()); next > 0 && s.Position(next-1).Size() > since; next-- {
 		opening, stored, opens := s.Value(next - 1)
 		value, _ := chain.ParseValue(stored)
-		switch {
-		case s.Position(next-1).Size() <= since:
-			return 0, false
-		case opens && value.Kind == chain.KindErased && opening == p.opening: // this very call has destroyed all that came before
+		if opens && value.Kind == chain.KindErased && opening == p.opening { // this very attempt has destroyed all that came before
 			return protocol.Saved, saved
-		case !opens, value.Kind == chain.KindErased:
-			return protocol.Differs, saved
 		}
 		saved = saved || value.Kind == chain.KindUser
 	}

@@ -58,3 +58,5 @@ A tester of the fixes, a model, showed three more on real processes, and propose
 
 **Open: a withdrawal is read only on a second look.** A replica asks for that look only if the label was erased or has arrived since the attempt began. With neither, a stalled attempt that was withdrawn still destroys a later value,
 as the last tester, a model, showed. `TestAStalledErasureDestroysNothingOnceItIsWithdrawnWithNoMove` is an expected failure. Reading the record before each write would only narrow the window.
+
+All three have since been fixed: [the killed repeat](a-killed-repeat-had-no-extent.md), [the value that moves](an-erasure-destroyed-a-value-that-followed-its-own-mark.md) and [the withdrawal](a-withdrawn-erasure-destroyed-a-later-value.md).

@@ -53,7 +53,11 @@ func (x *Index) judge(e mention, all []mention, v version) verdict {
 	switch {
 	case v.isBy(end):
 		return inside
-	case end.Time > 0, x.isRedundant(e, all):
+	case x.isRedundant(e, all):
+		return outside
+	case end == beforeEverything && !e.Complete:
+		return x.judgeRepeat(e, all, v)
+	case end.Time > 0:
 		return outside
 	case v.isBy(start.Moment), !listed && x.listsLogAfter(e.Entry, v.log):
 		return inside
@@ -65,14 +69,44 @@ func (x *Index) judge(e mention, all []mention, v version) verdict {
 	return guess
 }
 
+// judgeRepeat is judge for a repeat that the version's log has not taken. It shares the extent of the attempts that it repeats,
+// even if those are withdrawn. If their records are lost, it may be meant for any version up to its own start.
+func (x *Index) judgeRepeat(e mention, all []mention, v version) verdict {
+	firsts := x.repeatedBy(e, all)
+	switch start, _ := e.startIn(v.log); {
+	case start.Latest && !v.isBy(start.Moment):
+	case len(firsts) == 0:
+		return perhapsInside
+	case slices.ContainsFunc(firsts, func(m mention) bool { return x.judge(m, all, v) == inside }):
+		return inside
+	}
+	return outside
+}
+
+// repeatedBy returns the attempts from which an incomplete repeat has its extent.
+func (x *Index) repeatedBy(e mention, all []mention) []mention {
+	return slices.DeleteFunc(slices.Clone(all), func(m mention) bool {
+		return m.isRepeat() && !m.Complete || !m.isRepeatedBy(e.IncludingLater, e.Reference) || x.isAfter(m.Entry, e.Entry)
+	})
+}
+
 // isRedundant reports whether another attempt has set the extent of an incomplete one's request. An attempt that completed has,
 // if it was made for that request or after some attempt at it. So has any first attempt at the request, if this one could not read the record.
-// Release 0.6.1 recorded no sizes, and meant each erasure for every value.
+// But an attempt has not, if this one also repeats a later erasure. Release 0.6.1 recorded no sizes, and meant each erasure for every value.
 func (x *Index) isRedundant(e mention, all []mention) bool {
 	shares := func(m mention) bool { return m.isRepeatedBy(e.IncludingLater, e.Reference) }
-	return !e.Complete && e.Sizes != nil && slices.ContainsFunc(all, func(m mention) bool {
+	if e.Complete || e.Sizes == nil {
+		return false
+	}
+	var firsts []mention
+	if e.isRepeat() {
+		firsts = slices.DeleteFunc(x.repeatedBy(e, all), func(first mention) bool { return x.isRedundant(first, all) })
+	}
+	return slices.ContainsFunc(all, func(m mention) bool {
 		switch {
 		case m.suspect, x.withdrawn[m.ID] != stillWanted && (!m.Complete || !e.Unsure):
+			return false
+		case slices.ContainsFunc(firsts, func(first mention) bool { return x.isAfter(first.Entry, m.Entry) }):
 			return false
 		case !m.Complete:
 			return e.Unsure && !m.Unsure && shares(m) && !m.isRepeat()
@@ -198,12 +232,12 @@ func (x *Index) Attempts(log string, label []byte, entry kt.Position, added time
 
 // Undated implements recovery.ErasureLog.
 func (x *Index) Undated(log string, label []byte, entry kt.Position, added time.Time) (ids []string) {
-	v, open := versionAt(log, entry, added), x.Incomplete(label)
+	v, all, open := versionAt(log, entry, added), x.mentions(label), x.Incomplete(label)
 	if _, reached := x.Attempts(log, label, entry, added); reached {
 		return nil
 	}
 	for _, e := range x.wanted(x.reaching(label, v, perhapsOutside)) {
-		if slices.Contains(open, e.ID) {
+		if slices.Contains(open, e.ID) && x.judge(e, all, v) != inside {
 			ids = append(ids, e.ID)
 		}
 	}
@@ -223,7 +257,7 @@ func (x *Index) Incomplete(label []byte) (ids []string) {
 }
 
 // FailedBefore implements recovery.ErasureLog. A log that took the erasure may have handed a value on while the command ran,
-// so the next log must have taken it too.
+// so the next log must have taken it too, even if the command had never heard of that one.
 func (x *Index) FailedBefore(id, log string) bool {
 	e, earlier := x.byID[id], x.logs[:max(slices.Index(x.logs, log), 0)]
 	isListed := func(log string) bool {
@@ -231,5 +265,7 @@ func (x *Index) FailedBefore(id, log string) bool {
 		return listed || len(e.Logs)+len(e.Sizes) == 0
 	}
 	failedIn := func(log string) bool { return isListed(log) && !e.takenBy(log, 0) }
-	return !e.Complete && (slices.ContainsFunc(earlier, failedIn) || failedIn(log) && slices.ContainsFunc(earlier, isListed))
+	mayLeadOut := func(l operator.LogErasure) bool { return !l.NoUnknownSuccessor && slices.Contains(earlier, l.Log) }
+	return !e.Complete && (slices.ContainsFunc(earlier, failedIn) || failedIn(log) && slices.ContainsFunc(earlier, isListed) ||
+		!isListed(log) && slices.ContainsFunc(e.Logs, mayLeadOut))
 }

@@ -234,12 +234,10 @@ func (e mention) asLate(fill recovery.Basis, redundant bool) recovery.LateErasur
 }
 
 // precedes reports whether an erasure was meant for a log that a fill abandoned, and did not reach the fill's copies.
-// One that release 0.6.1 left unfinished names no log, so its time decides.
+// One that release 0.6.1 left unfinished names no log and has no head, so it may precede any fill.
 func (e *Entry) precedes(fill recovery.Basis) bool {
-	if e.Finished.IsZero() && e.Sizes != nil {
-		return !e.startsAfter(fill) && slices.ContainsFunc(fill.Abandoned, func(log string) bool { _, listed := e.startIn(log); return listed })
-	} else if e.Finished.IsZero() {
-		return fill.Ended == 0 || kt.Timestamp(e.Started.UnixMilli()) < fill.Ended
+	if e.Finished.IsZero() {
+		return e.Sizes == nil || !e.startsAfter(fill) && slices.ContainsFunc(fill.Abandoned, func(log string) bool { _, listed := e.startIn(log); return listed })
 	}
 	return !e.follows(fill) && !e.failedAfter(fill) && slices.ContainsFunc(e.Logs, func(l operator.LogErasure) bool { return slices.Contains(fill.Abandoned, l.Log) })
 }
@@ -249,7 +247,7 @@ func (e *Entry) precedes(fill recovery.Basis) bool {
 func (e *Entry) failedAfter(fill recovery.Basis) bool {
 	failed := slices.ContainsFunc(e.Logs, func(l operator.LogErasure) bool { return l.Log == fill.Log && l.Failure != "" })
 	taken := slices.ContainsFunc(fill.Abandoned, func(log string) bool { return e.takenBy(log, 0) })
-	return failed && !taken && fill.Recorded > 0 && kt.Timestamp(e.Started.UnixMilli()) >= fill.Recorded && (e.Sizes == nil || e.startsAfter(fill))
+	return failed && !taken && fill.Recorded > 0 && kt.Timestamp(e.Started.UnixMilli()) >= fill.Recorded && e.startsAfter(fill)
 }
 
 // startsAfter reports whether the filled log had all its copies when an attempt began, so that the attempt covers them.
@@ -259,10 +257,10 @@ func (e *Entry) startsAfter(fill recovery.Basis) bool {
 }
 
 // follows reports whether the log that a fill wrote to took all of an erasure after the last copy.
-// Releases up to 0.6.0 did not record where an erasure began, so its time decides, unless it completed.
+// Releases up to 0.6.0 did not record where an erasure began, so theirs does only if it completed.
 func (e *Entry) follows(fill recovery.Basis) bool {
 	began := func(l operator.LogErasure) bool {
-		return l.Log == fill.Log && (l.From >= fill.FilledBy || l.From == 0 && (e.Complete || kt.Timestamp(e.Started.UnixMilli()) >= fill.Ended))
+		return l.Log == fill.Log && (l.From >= fill.FilledBy || l.From == 0 && e.Complete)
 	}
 	return fill.FilledBy > 0 && e.takenBy(fill.Log, fill.FilledBy) && slices.ContainsFunc(e.Logs, began)
 }

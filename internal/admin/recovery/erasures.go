@@ -196,11 +196,11 @@ func (r *Recovery) checkAsked(_ context.Context, p *plan) error {
 		return nil
 	}
 	var problems []string
-	for _, id := range slices.Compact(slices.Sorted(slices.Values(ids))) {
+	for _, id := range sortedSet(ids) {
 		problems = append(problems, fmt.Sprintf("erasure %s did not complete, was withdrawn from another folder or may be a thief's, and the recovery would destroy values that it named. "+
 			"To erase them, say --erasure %[1]s. To keep them, run 'keyferry erasures --withdraw %[1]s'", id))
 		if labels := undated[id]; len(labels) > 0 {
-			problems = append(problems, fmt.Sprintf("Only its operator's clock says that the values of %q were saved before it, so first ask the account service whether they are in use", slices.Compact(slices.Sorted(slices.Values(labels)))))
+			problems = append(problems, fmt.Sprintf("Only its operator's clock says that the values of %q were saved before it, so first ask the account service whether they are in use", sortedSet(labels)))
 		}
 	}
 	return api.Errorf(api.Invalid, "%s", strings.Join(problems, "\n"))

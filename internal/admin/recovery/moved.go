@@ -215,11 +215,11 @@ func (r *Recovery) checkUndated(s *source, undated []undatedValue) error {
 			s.unasked = append(s.unasked, u.failed...)
 		}
 	}
-	if labels = slices.Compact(slices.Sorted(slices.Values(labels))); len(labels) == 0 || r.KeepUntraced {
+	if labels = sortedSet(labels); len(labels) == 0 || r.KeepUntraced {
 		return nil
 	}
 	var reasons []string
-	for _, id := range slices.Compact(slices.Sorted(slices.Values(ids))) {
+	for _, id := range sortedSet(ids) {
 		if r.ErasureLog.IsComplete(id) {
 			reasons = append(reasons, "Erasure "+id+" is recorded as complete, so the values are later ones unless a thief made that record.")
 		} else {

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"keyferry.example/keyferry/internal/admin/recovery"
 	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
@@ -129,8 +129,20 @@ func TestAStalledErasureDestroysNothingOnceItIsAppliedOrWithdrawn(t *testing.T) 
 }
 
 func TestAStalledErasureDestroysNothingOnceItIsWithdrawnWithNoMove(t *testing.T) {
-	knownbug.Expect(t, "the stalled attempt hides that the label has a value")
-	stallUntilSettled(t, func(r *rescue, id string) { r.withdraw(id) })
+	for name, withdraw := range map[string]func(r *rescue, id string){
+		"from its folder": func(r *rescue, id string) { r.withdraw(id) },
+		"from another":    func(r *rescue, id string) { r.need(r.colleague().ErasureLog(r.operator).Withdraw(ctx, id)) },
+		"and no keeper hears": func(r *rescue, id string) {
+			o := r.operator
+			o.Net = unsharing{o.Net}
+			r.need(r.folder.ErasureLog(o).Withdraw(ctx, id))
+		},
+		"and only a fill's note says so": func(r *rescue, id string) {
+			r.need(r.colleague().ErasureLog(r.operator).Note(ctx, recovery.Basis{Withdrawn: []string{id}}))
+		},
+	} {
+		t.Run(name, func(t *testing.T) { stallUntilSettled(t, withdraw) })
+	}
 }
 
 func stallUntilSettled(t *testing.T, settle func(r *rescue, id string)) {
