@@ -252,7 +252,7 @@ func TestARecoveryDoesNotApplyTheRetryOfACompleteErasureToTheNextHolder(t *testi
 	r.Net.Heal()
 	r.gatherErasureLog(colleague)
 	job := r.job("new", r.kill("old"))
-	r.need(second(job.Preview(ctx, true)))
+	r.need(confirmEnds(job))
 	r.recover(wanting(job, retry))
 	r.expect("alice", "later")
 }

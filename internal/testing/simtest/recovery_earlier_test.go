@@ -2,13 +2,16 @@ package simtest
 
 import (
 	"context"
+	"encoding/json"
 	"testing"
+	"time"
 
 	"keyferry.example/keyferry/internal/admin/recovery"
 	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
 // unnoting is an erasure log in which a fill notes nothing, as in release 0.5.0.
@@ -57,8 +60,18 @@ func TestAColleagueLearnsWhichErasuresAnEarlierReleasesFillApplied(t *testing.T)
 type unchecking struct{ recovery.ErasureLog }
 
 func (t unchecking) Note(ctx context.Context, b recovery.Basis) error {
-	b.EndsChecked = false
+	b.EndsChecked, b.Lossless = false, false
 	return t.ErasureLog.Note(ctx, b)
+}
+
+// headless has each witness be sure that it holds no later head, since release 0.6.0 did not ask.
+type headless struct{ rpc.Network }
+
+func (n headless) Call(ctx context.Context, node, method string, request []byte, limit time.Duration) ([]byte, error) {
+	if method == protocol.WitnessStatus.Name {
+		return json.Marshal(protocol.WitnessState{Incarnation: 1, Warm: true})
+	}
+	return n.Network.Call(ctx, node, method, request, limit)
 }
 
 func TestAnEarlierReleasesFillFromAStaleCopyTakesNoNoticeUnasked(t *testing.T) {
@@ -69,9 +82,8 @@ func TestAnEarlierReleasesFillFromAStaleCopyTakesNoNoticeUnasked(t *testing.T) {
 			stale.running = false // as a copy, and so with no --head
 			first := r.job("new", stale)
 			first.ErasureLog, first.Unwitnessed = unchecking{first.ErasureLog}, true
-			r.Net.Intercept = func(m sim.Message) bool { return m.Method != protocol.WitnessStatus.Name } // that release did not ask for their heads
+			first.Net = headless{first.Net}
 			r.fill(first)
-			r.Net.Intercept = nil
 			r.refuses(r.job("new"), "To give those updates up")
 			if r.refuses(r.job("new", stale), "To give those updates up"); want == "revoked" {
 				r.need(fillAndPublish(ctx, trusting(r.job("new"), stale)))

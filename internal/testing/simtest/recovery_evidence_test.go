@@ -160,6 +160,7 @@ func TestAnErasureThatSpansTheEndOfAFillIsMissed(t *testing.T) {
 		}
 		return nil
 	}}
+	r.need(confirmEnds(job))
 	r.need(second(job.Fill(ctx)))
 	filled = true
 	await(&erased)
@@ -312,7 +313,7 @@ func TestACopyWhoseLastRecordIsDamagedServesForANamedHead(t *testing.T) {
 		files[segment] = slices.Clone(whole)
 		files[segment][at] ^= 1
 		job = r.job("new", last)
-		_, err = job.Preview(ctx, true)
+		err = confirmEnds(job)
 	}
 	r.refuses(job, "where its journal ended")
 	job.Heads["old"] = recovery.Head{Size: saved}

@@ -33,7 +33,8 @@ func TestACancelledFillIsNotPublishedOnTheWordOfAStaleWitness(t *testing.T) {
 func TestACancelledFillIsNotPublishedInALogWithNoWitness(t *testing.T) {
 	r := startWitnessedRescue(t, 1, 0)
 	r.Sleep(refillTime)
-	first, again := r.job("new", r.kill("old")), r.job("new")
+	last := r.kill("old")
+	first, again := trusting(r.job("new", last), last), r.job("new")
 	first.Unwitnessed, again.Unwitnessed = false, false
 	r.fill(first)
 	r.cancelAndSave()

@@ -55,6 +55,7 @@ func (r *rescue) checkUnapplied(want ...string) {
 // refusesNotice checks that a recovery records no notice, and names an erasure as the reason.
 func (r *rescue) refusesNotice(job *recovery.Recovery, id string) {
 	r.t.Helper()
+	_ = confirmEnds(job) // the run meets any other refusal too
 	if err := fillAndPublish(ctx, job); err == nil || !strings.Contains(err.Error(), "may be served: "+id) {
 		r.t.Fatalf("the recovery gave %v", err)
 	}

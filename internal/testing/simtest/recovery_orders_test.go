@@ -89,7 +89,9 @@ func (m *muddle) fromLatest(to string) *recovery.Recovery {
 		m.stop(log.Name)
 		copies = append(copies, backup{log: log.Name, disks: snapshots(m.machines(m.nodesOf(log.Name)))})
 	}
-	return wanting(m.job(to, copies...), recovery.AllErasures)
+	job := wanting(m.job(to, copies...), recovery.AllErasures)
+	_ = confirmEnds(job) // the run meets any other refusal too
+	return job
 }
 
 func (m *muddle) finish(job *recovery.Recovery) error {
@@ -178,6 +180,7 @@ func (m *muddle) end() {
 				m.need(err)
 			}
 			job.Heads["old"] = head
+			_ = confirmEnds(job)
 		}
 	}
 	if err = m.finish(job); err != nil && strings.Contains(err.Error(), "have not reached the copies") {

@@ -43,7 +43,9 @@ func TestACopyThatWillNotOpenStopsARecovery(t *testing.T) {
 		job.Copies["old"] = append(job.Copies["old"], bad)
 		r.refuses(job, "cannot be read")
 	}
-	ends, err := r.job("new", stale, latest).Preview(ctx, true)
+	job := r.job("new", stale, latest)
+	r.need(confirmEnds(job))
+	ends, err := job.Preview(ctx, true)
 	if r.need(err); ends[0].Time.After(r.Now()) || ends[0].Time.Before(r.Now().Add(-5*r.Layout.Logs[0].Period)) {
 		t.Errorf("at %v the head is said to be of %v", r.Now(), ends[0].Time)
 	}
@@ -202,7 +204,9 @@ func TestAFullTargetIsCheckedAgainBeforeItsNotice(t *testing.T) {
 	r := startRescue(t, 1)
 	stale, latest := r.supersede("revoked", "current")
 	stale.running, latest.running = false, false // as copies, and so with no --head
-	r.fill(r.job("new", stale))
+	first := r.job("new", stale)
+	first.Stopped = map[string]host.Disk{} // a trial cluster, which asks for none
+	r.fill(first)
 	r.refuses(r.job("new", latest), "To keep what they add")
 	found := r.job("new", latest)
 	found.Copies["old"][0].Found = true

@@ -379,7 +379,8 @@ func TestARecoveryClosesItsLogAfterEveryCheckAndUntilItIsCancelled(t *testing.T)
 
 func TestNoRecoveryIsCancelledAndNothingImportedWhileItsTargetIsSilent(t *testing.T) {
 	r := startRescue(t, 1)
-	r.need(fillAndPublish(ctx, r.job("new", r.kill("old"))))
+	last := r.kill("old")
+	r.need(fillAndPublish(ctx, trusting(r.job("new", last), last)))
 	r.need(os.RemoveAll(r.archive)) // as in a colleague's folder
 	r.stop("new")
 	if _, err := r.job("new").Cancel(ctx); err == nil || !strings.Contains(err.Error(), "may have recorded a notice") {

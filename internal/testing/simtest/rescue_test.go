@@ -5,9 +5,12 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -262,10 +265,25 @@ func losing(job *recovery.Recovery, logs ...string) *recovery.Recovery {
 	return job
 }
 
+var unwitnessedEnd = regexp.MustCompile(`the copies of log "(\w+)" end at head (\d+), of .* too few witnesses can say whether the log went on`)
+
+// confirmEnds makes a dry run. An operator who has waived a log's witnesses is then asked where it ends, and names the head of its copies.
+func confirmEnds(job *recovery.Recovery) error {
+	for {
+		_, err := job.Preview(ctx, true)
+		asked := unwitnessedEnd.FindStringSubmatch(fmt.Sprint(err))
+		if asked == nil || !job.Unwitnessed {
+			return err
+		}
+		size, _ := strconv.ParseUint(asked[2], 10, 64)
+		job.Heads[asked[1]] = recovery.Head{Size: kt.Size(size)}
+	}
+}
+
 // fill is step 5, with its dry run.
 func (r *rescue) fill(job *recovery.Recovery) *recovery.Outcome {
 	r.t.Helper()
-	r.need(second(job.Preview(ctx, true)))
+	r.need(confirmEnds(job))
 	outcome, err := job.Fill(ctx)
 	r.need(err)
 	return outcome
