@@ -33,7 +33,8 @@ func TestARecoveryIntoTheHybridSuiteNeedsTheOperatorsWordOnApps(t *testing.T) {
 	d.must(os.Rename(d.path("local.toml"), d.path("hidden.toml"))) // so the command takes the nodes to be on other machines
 	defer os.Rename(d.path("hidden.toml"), d.path("local.toml"))   // for the nodes to be stopped
 	d.says(2, "--apps-updated", "recover", "--without-witnesses")
-	d.says(3, "0 of the 2 signatures", "recover", "--without-witnesses", "--apps-updated")
+	_, head, _ := strings.Cut(d.run(1, "recover", "--without-witnesses", "--apps-updated"), "To give those updates up, say --head ")
+	d.says(3, "0 of the 2 signatures", "recover", "--without-witnesses", "--apps-updated", "--head", strings.TrimSpace(head))
 	for _, key := range []string{"recovery/local-1.key", "recovery/local-2.key"} {
 		d.exec(0, "notice", "sign", "--key", d.path(key), d.path("recovery/new.notice"))
 	}

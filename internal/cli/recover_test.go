@@ -544,6 +544,12 @@ func TestAnInterruptedRecoveryGoesOnFromASoundCopy(t *testing.T) {
 			}
 		},
 	}
+	var head recovery.Head
+	_, err = job.Preview(ctx, true)
+	_, offered, _ := strings.Cut(fmt.Sprint(err), "--head old=")
+	_, err = fmt.Sscanf(offered, "%d:", &head.Size)
+	d.must(err)
+	job.Heads = map[string]recovery.Head{"old": head}
 	if _, err := job.Fill(ctx); !errors.Is(err, context.Canceled) {
 		t.Fatalf("the first attempt ended with %v", err)
 	}

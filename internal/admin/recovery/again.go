@@ -94,7 +94,7 @@ func (r *Recovery) checkCopiesAgain(ctx context.Context, p *plan, filled *progre
 		}
 		told, decided := p.past.end(log.ID())
 		if !chosen && (!decided || told != end) && (!copies[0].Found || !slices.Contains(filled.premises.chosen, log.Name)) {
-			if err := r.checkNothingLater(ctx, s, end); err != nil {
+			if err := r.checkNothingLater(ctx, s, end, r.begunAsTheft(p, p.notice)); err != nil {
 				return err
 			}
 		}
@@ -118,7 +118,7 @@ func (r *Recovery) checkListed(ctx context.Context, s *source, listed []string) 
 	return err
 }
 
-func (r *Recovery) checkNothingLater(ctx context.Context, s *source, end chain.End) error {
+func (r *Recovery) checkNothingLater(ctx context.Context, s *source, end chain.End, stolen bool) error {
 	err := s.chooseEnd(Head{})
 	if errors.Is(err, ErrNoCopy) {
 		return nil
@@ -127,8 +127,13 @@ func (r *Recovery) checkNothingLater(ctx context.Context, s *source, end chain.E
 	if s.end = end; err == nil && latest != end && latest.Size >= end.Size {
 		err = r.scanBeyond(ctx, s, everyCopy, func([]byte, kt.Version, []byte, bool) { lost = true })
 	}
-	if lost {
-		return api.Errorf(api.Invalid, "log %q has been filled, but the copies of %q now reach head %d:%x. To keep what they add, recover to a log after it. "+
+	const reach = "log %q has been filled, but the copies of %q now reach head %d:%x. "
+	switch {
+	case lost && stolen:
+		return api.Errorf(api.Invalid, reach+"A thief may have written what they add. To leave that out, as the fill did, say %s. "+
+			"Only if a later head is from before the theft, recover to a log after it, with --stolen and that head", r.Target.Name, s.log.Name, latest.Size, latest.Root, r.describe(end))
+	case lost:
+		return api.Errorf(api.Invalid, reach+"To keep what they add, recover to a log after it. "+
 			"To give that up, with no warning to new contacts, name no later copy and say %s", r.Target.Name, s.log.Name, latest.Size, latest.Root, r.describe(end))
 	}
 	return err

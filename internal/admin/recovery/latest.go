@@ -3,6 +3,7 @@ package recovery
 import (
 	"context"
 	"slices"
+	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/store"
@@ -26,6 +27,10 @@ func (s *source) within(head protocol.Checkpoint) bool {
 }
 
 func (s *source) reaching() survivor { return s.survivors[slices.IndexFunc(s.survivors, s.reaches)] }
+
+func (s *source) endTime() string {
+	return s.reaching().timeOf(s.end.Size.Last()).UTC().Format(time.RFC3339)
+}
 
 // lookBeyond counts a head that a witness has only reserved, since the log may have signed it and told a phone.
 func (r *Recovery) lookBeyond(ctx context.Context, s *source) beyond {
@@ -119,6 +124,8 @@ func (s *source) keepEnd(recorded chain.End) {
 	}
 }
 
+const giveUp = "Updates that were confirmed %s would be lost. Give later copies with --copy. To give those updates up, say %s"
+
 // checkLatest refuses an end that nobody has chosen, if the log may have saved updates after it.
 // A backup is older than its log, so unless most witnesses can say that nothing followed, the operator must name its head.
 func (r *Recovery) checkLatest(ctx context.Context, s *source) error {
@@ -128,7 +135,6 @@ func (r *Recovery) checkLatest(ctx context.Context, s *source) error {
 	if s.chosen || s.sealed() {
 		return nil
 	}
-	const giveUp = "Updates that were confirmed %s would be lost. Give later copies with --copy. To give those updates up, say %s"
 	switch states := r.witnessed(ctx, s.log); {
 	case s.beyond.next.Size > 0:
 		return api.Errorf(api.Invalid, "the copies of log %q hold updates after head %d, and too few witnesses can say whether those were confirmed. "+
@@ -139,9 +145,18 @@ func (r *Recovery) checkLatest(ctx context.Context, s *source) error {
 	case endsAtBackup && !most(states, r.isWarm):
 		return api.Errorf(api.Invalid, "the backup has log %q only up to head %d, and too few witnesses can say whether the log went on. "+
 			giveUp, s.log.Name, s.end.Size, "after that head", r.describe(s.end))
-	case !r.Unwitnessed && r.Stopped == nil && len(states) > 0 && lackingMajority(s.log, states) == nil && !most(states, r.remembers(s)):
-		return api.Errorf(api.Invalid, "the copies of log %q end at head %d, and too few witnesses can say whether the log went on, since some have empty or old disks. "+
-			giveUp, s.log.Name, s.end.Size, "after that head", r.describe(s.end))
+	}
+	return nil
+}
+
+// checkEndsVouched refuses an end that nobody has chosen, unless most witnesses can say that nothing followed, since any copy may be stale.
+// It is the last question, because a head that the operator names also settles others. A trial cluster's folder is taken as it is.
+func (r *Recovery) checkEndsVouched(ctx context.Context, p *plan) error {
+	for _, s := range p.sources {
+		if !s.chosen && !s.sealed() && r.Stopped == nil && !most(r.witnessed(ctx, s.log), r.remembers(s)) {
+			return api.Errorf(api.Invalid, "the copies of log %q end at head %d, of %s, and too few witnesses can say whether the log went on, since they are lost or have empty or old disks, or it had none. "+
+				giveUp, s.log.Name, s.end.Size, s.endTime(), "after that head", r.describe(s.end))
+		}
 	}
 	return nil
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/layout"
@@ -134,7 +133,7 @@ func (r *Recovery) include(ctx context.Context, p *plan, log *layout.Log) (*sour
 	}
 	if r.Stolen && !chosen {
 		return nil, api.Errorf(api.Invalid, "a thief may have written to log %q too, so name the last head of it that you trust, with --head. Its copies end at head %d:%x, of %s. "+
-			"If it has no head from before the theft, say --lost %[1]s", log.Name, s.end.Size, s.end.Root, s.reaching().timeOf(s.end.Size.Last()).UTC().Format(time.RFC3339))
+			"If it has no head from before the theft, say --lost %[1]s", log.Name, s.end.Size, s.end.Root, s.endTime())
 	}
 	if p.filling != nil && !s.chosen {
 		recorded, _ := p.filling.End(log.ID())

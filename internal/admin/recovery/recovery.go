@@ -141,7 +141,7 @@ func (r *Recovery) prepare(ctx context.Context, running bool) (*progress, *plan,
 		err = r.readFilling(ctx, planned)
 	}
 	if err == nil {
-		err = cmp.Or(r.checkWitnesses(ctx, planned), r.checkWhole(planned, whole), r.checkVouches(planned), r.checkStillLossless(ctx, planned))
+		err = cmp.Or(r.checkWitnesses(ctx, planned), r.checkWhole(planned, whole), r.checkVouches(planned), r.checkStillLossless(ctx, planned), r.checkEndsVouched(ctx, planned))
 	}
 	return p, planned, err
 }

@@ -30,3 +30,40 @@ func TestARecoveryAsksBeforeItEndsALogAtItsBackup(t *testing.T) {
 		})
 	}
 }
+
+// Nothing that is left shows the revocation, so only the operator can say whether the log ended at the copy.
+func TestARecoveryWithoutWitnessesAsksBeforeItEndsALogAtAStaleCopy(t *testing.T) {
+	for fate, witnesses := range map[string]int{"lost": 3, "emptied": 3, "there are none": 0} {
+		t.Run(fate, func(t *testing.T) {
+			r := startWitnessedRescue(t, 1, witnesses)
+			r.set("alice", "revoked")
+			stale := r.backUp("old")
+			stale.running = false
+			r.set("alice", "current")
+			r.stop("old")
+			for _, m := range r.machines(r.Layout.Log("old").Witnesses) {
+				if m.Kill(); fate == "emptied" {
+					restore(m, nil)
+				}
+			}
+			r.Sleep(refillTime)
+			job := unnamed(r.job("new", stale))
+			job.Unwitnessed = true
+			r.refuses(job, fmt.Sprintf("To give those updates up, say --head old=%d:%x", stale.head.Size, stale.head.Root))
+			r.recover(trusting(job, stale))
+		})
+	}
+}
+
+// Step 7 is given the stolen log's last disks, and no --head.
+func TestALaterCopyOfAStolenLogIsNotRecommended(t *testing.T) {
+	r := startWitnessedRescue(t, 1, 1)
+	r.set("alice", "hers")
+	trusted := r.backUp("old")
+	r.set("alice", "the thief's")
+	last := r.kill("old")
+	r.fill(stolen(r.job("new", trusted), trusted))
+	r.refuses(unnamed(r.job("new", last)), "A thief may have written what they add")
+	r.recover(stolen(r.job("new", last), trusted))
+	r.expect("alice", "hers")
+}
