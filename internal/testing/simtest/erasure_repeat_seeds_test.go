@@ -59,13 +59,9 @@ func (c *cluster) repeatErasures(folder *deploy.Folder, labels []string) (check 
 	return func() {
 		c.eventually(5*time.Minute, "all repeats have ended", func() bool { return len(want) == len(labels) })
 		for _, label := range labels {
-			c.persist(func() error {
-				answer, err := c.newPhone().Lookup(ctx, []byte(label))
-				if err == nil && shown(answer) != want[label] {
-					c.fail("after the repeats %s is %q, want %q", label, shown(answer), want[label])
-				}
-				return err
-			})
+			if got := c.currentValue(label); got != want[label] {
+				c.fail("after the repeats %s is %q, want %q", label, got, want[label])
+			}
 		}
 	}
 }

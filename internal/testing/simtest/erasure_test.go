@@ -386,6 +386,7 @@ func TestErasingAFrozenLabelAgainWaitsUntilItCanAddAVersion(t *testing.T) {
 // moment that an erasure has succeeded, no replica or lookup server may show the value again, and keepers that claim to have
 // every record have its record. The folder that it was made from is never read again.
 // Any number of witnesses are emptied, restored and replaced meanwhile. Other labels get a next holder, whose key must outlast the repeats.
+// Some erasures stall, and must keep a value that is saved after their mark or their withdrawal.
 func TestErasureSeeds(t *testing.T) {
 	first, last := seedRange(t)
 	for seed := first; seed <= last; seed++ {
@@ -444,6 +445,7 @@ func runErasureSeed(t *testing.T, seed uint64) {
 	}
 	eraseSoon(labels[:3])
 	checkRepeats := c.repeatErasures(colleagueOf(t, folder), all[8:])
+	checkStalls := c.stallErasures(colleagueOf(t, folder), 3)
 	c.Operator.Host.Go(func() {
 		c.migrate("old", operator.Pace{})
 		eraseSoon(labels[3:])
@@ -454,6 +456,7 @@ func runErasureSeed(t *testing.T, seed uint64) {
 	c.eventually(3*time.Minute, "all are erased", func() bool { c.relistIfAsked(ever); return len(erased) == len(labels) })
 	c.awaitServing()
 	checkRepeats()
+	checkStalls()
 	c.awaitPurged(time.Minute, all...)
 	c.eventually(time.Minute, "some keepers have every record", checkKept)
 	load.stop()

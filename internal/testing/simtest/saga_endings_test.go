@@ -22,6 +22,7 @@ func (s *saga) end() {
 }
 
 // endInTheft has a thief erase accounts before, during or after a move, from the operator's folder or from another.
+// The operator may then erase one of them too, by a command that is killed.
 func (s *saga) endInTheft() {
 	dead, next := []string{logNames[s.charge]}, s.next()
 	moveOn := func() {
@@ -42,6 +43,11 @@ func (s *saga) endInTheft() {
 	forged, err := s.eraseOver(s.operator.Net, folder, robbed...)
 	s.need(err)
 	s.failed = append(s.failed, forged)
+	alsoErased := s.Chance(0.4) && s.killRepeat(robbed[0]) != ""
+	if alsoErased {
+		s.t.Logf("  the operator's own erasure of %s is killed", robbed[0])
+		s.noteErased(robbed[0])
+	}
 	moveOn()
 	target := next
 	if s.Chance(0.6) {
@@ -104,17 +110,22 @@ func (s *saga) endWithoutWitnesses() {
 	}
 	s.harmed = true
 	s.Sleep(2 * refillTime)
-	if s.Chance(0.4) {
+	if s.Chance(0.5) {
 		copied = stale
+		copied.running = s.Chance(0.5) // or it passes for a replica's folder
 	}
 	job := unnamed(s.job(next, copied))
 	var named []string
-	if giveUp := fmt.Sprintf("To give those updates up, say --head %s=%d:", log, stale.head.Size); strings.Contains(fmt.Sprint(second(job.Preview(ctx, true))), giveUp) {
-		named, job.Heads[log] = []string{last.label}, stale.head
-	} else {
+	givesUpIfAsked := func() {
+		if giveUp := fmt.Sprintf("To give those updates up, say --head %s=%d:", log, stale.head.Size); strings.Contains(fmt.Sprint(second(job.Preview(ctx, true))), giveUp) {
+			named, job.Heads[log] = []string{last.label}, stale.head
+		}
+	}
+	if givesUpIfAsked(); named == nil {
 		keepingUnheaded(job)
 	}
 	s.waiving(job)
+	givesUpIfAsked()
 	s.recover(s.givingUp(job))
 	s.expectLatest(named, nil)
 }
