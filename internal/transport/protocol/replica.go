@@ -147,8 +147,8 @@ const (
 	// written again after that mark. A sealed log refuses to keep a value, and release 0.6.1 calls this intent api.Invalid.
 	EraseAgain
 	// EraseSince is Erase, from an operator who read the record of erasures after the log had the size that Value holds, in 8 bytes.
-	// If the label has got a value since then, and has also been erased or has arrived since then, another attempt may have
-	// completed before that value was saved. Nothing is then written, and the outcome is Differs. Release 0.7.0 calls this intent api.Invalid.
+	// If the label has got a value since then, the erasure may have been completed or withdrawn before that value was saved.
+	// Nothing is then written, and the outcome is Differs. Release 0.7.0 calls this intent api.Invalid.
 	EraseSince
 )
 
