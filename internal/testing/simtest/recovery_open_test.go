@@ -1,10 +1,6 @@
 package simtest
 
-import (
-	"testing"
-
-	"keyferry.example/keyferry/internal/testing/knownbug"
-)
+import "testing"
 
 // An account service resolves a conflict of the kind "recovered" unasked, which would publish the revoked key again.
 func TestARowIsInConflictWithAPhonesWriteAfterAStolenLogsTrustedHead(t *testing.T) {
