@@ -111,6 +111,9 @@ func (r *Router) ServeAsk(ctx context.Context, caller layout.Identity, question 
 	ticket := r.env.Scheduler.OpenForPeer(admission.Classify(question.Request.Op, question.Request.Closing), string(caller.Role))
 	defer ticket.Close()
 	ticket.Within(question.Request.Within)
+	if question.Request.Op == api.OpBatch && api.BatchMonitors(question.Request.Body) {
+		ticket.MayMonitor()
+	}
 	if err := ticket.Hold(admission.RequestCost + len(question.Request.Body)); err != nil {
 		return nil, err
 	}

@@ -62,6 +62,8 @@ func (c Class) mostParts() int64 {
 type memory struct {
 	capacity int64
 	held     [pools]atomic.Int64
+	// monitoring is the part of the bulk pool that monitoring holds. Up to a sixteenth of that is allowed whatever the syncs hold.
+	monitoring atomic.Int64
 }
 
 func (m *memory) total() int64 {
@@ -70,7 +72,7 @@ func (m *memory) total() int64 {
 
 // fits reports whether what is now held may stay, for a class of which the asking account holds own bytes. Those
 // count twice, so an account may hold no more than remains free, and there is always some for the next.
-func (m *memory) fits(class Class, own int64, underWay bool) bool {
+func (m *memory) fits(class Class, monitors bool, own int64, underWay bool) bool {
 	part := m.capacity / sixteenths
 	if class == Top && m.held[topPool].Load() <= part/2 { // tops are few, so they borrow from the requests that are under way
 		return true
@@ -85,5 +87,5 @@ func (m *memory) fits(class Class, own int64, underWay bool) bool {
 			all += max(m.held[other].Load(), other.kept(part))
 		}
 	}
-	return claimed <= class.mostParts()*part && all <= m.capacity
+	return (claimed <= class.mostParts()*part || monitors && m.monitoring.Load()+own <= part) && all <= m.capacity
 }

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/admission"
 )
 
@@ -125,7 +124,6 @@ func TestWindowsHoldBackTheExcessOfManyEdges(t *testing.T) {
 // Each sync's reply is charged until its phone has read it, which takes long on a slow link.
 func TestSlowlyReadSyncsLeaveMemoryForMonitoring(t *testing.T) {
 	const symptom, reply = "monitoring was refused at an idle server", 2 << 20
-	knownbug.Expect(t, symptom)
 	scheduler := admission.New(newCore(t).Host, 1, 256<<20)
 	for range 100 {
 		sync := scheduler.Open(admission.Sync, nil)

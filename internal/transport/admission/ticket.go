@@ -22,6 +22,7 @@ type Ticket struct {
 	expired   error
 	deadline  time.Duration // see Within
 	fromPeer  bool
+	monitors  bool // see MayMonitor
 	window    int
 	arrived   atomic.Int64 // the time of its first turn, as of which all its turns queue
 	begun     atomic.Bool  // it has had that turn
@@ -41,7 +42,7 @@ func (s *Scheduler) Open(class Class, account *Account) *Ticket {
 	if account == nil {
 		account = NewAccount(usualRate, 0)
 	}
-	return &Ticket{scheduler: s, account: account, caller: account, class: class}
+	return &Ticket{scheduler: s, account: account, caller: account, class: class, monitors: class == Monitor}
 }
 
 // OpenForPeer is Open for another server's request. A head or a phone waits for its lookups, so those have a
@@ -159,7 +160,7 @@ func (t *Ticket) reserve(bytes int, underWay bool) error {
 	}
 	m, n := &t.scheduler.memory, int64(bytes)
 	t.add(n)
-	if m.fits(t.class, t.account.countedMemory(t.class.pool()), underWay) {
+	if m.fits(t.class, t.monitors, t.account.countedMemory(t.class.pool()), underWay) {
 		return nil
 	}
 	if all := m.total(); all == t.held.Load() && all <= max(m.capacity/2, n) { // a request too large for the rule must not be refused for ever
@@ -169,10 +170,16 @@ func (t *Ticket) reserve(bytes int, underWay bool) error {
 	return t.scheduler.refuse(t.class, errMemory)
 }
 
-// Demote makes monitoring of a batch that was taken for a sync until its body had been read.
-// It refuses the batch if monitoring may not hold that much memory. The request's work must not have begun.
-func (t *Ticket) Demote() error {
-	t.class = Monitor // which shares the syncs' pool
+// MayMonitor lets a batch that is taken for a sync use the memory that is kept for monitoring. It must hold none yet.
+func (t *Ticket) MayMonitor() { t.monitors = true }
+
+// Settle gives such a batch its class once its body has been read, which is Sync or Monitor. Those share a pool.
+// It refuses the batch if that class may not hold so much memory. The request's work must not have begun.
+func (t *Ticket) Settle(class Class) error {
+	held := t.held.Load()
+	t.add(-held)
+	t.class, t.monitors = class, class == Monitor
+	t.add(held)
 	return t.Hold(0)
 }
 
@@ -206,4 +213,7 @@ func (t *Ticket) add(n int64) {
 		a.held[t.class.pool()].Add(n)
 	}
 	t.scheduler.memory.held[t.class.pool()].Add(n)
+	if t.monitors {
+		t.scheduler.memory.monitoring.Add(n)
+	}
 }

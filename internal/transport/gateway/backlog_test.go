@@ -56,6 +56,21 @@ func TestFullOfMonitoringAServerPutsOffItsBatchesAndAnswersTheRest(t *testing.T)
 	}
 }
 
+func TestFullOfSyncsAServerStillTakesMonitoring(t *testing.T) {
+	batch := func(op api.Op) api.Request {
+		return api.Request{Op: api.OpBatch, Body: api.EncodeBatch([]api.Request{{Op: op}})}
+	}
+	for name, r := range map[string]*rig{"HTTP": newRig(t, 4<<20, mirror), "a pipeline": newRig(t, 4<<20, mirror).piped(false)} {
+		r.occupy(admission.Sync, r.scheduler.Memory()/2)
+		if _, err := r.send(batch(api.OpSearch)); !api.Is(err, api.Overloaded) {
+			t.Errorf("over %s, a sync got %v", name, err)
+		}
+		if _, err := r.send(batch(api.OpOwnerMonitor)); err != nil {
+			t.Errorf("over %s, monitoring got %v", name, err)
+		}
+	}
+}
+
 func TestAQueuedLookupTakesLittleMemoryUntilItStarts(t *testing.T) {
 	r := newRig(t, 4<<20, mirror)
 	read := r.openPipe(new(connection), "", "", false, func() {})
