@@ -35,3 +35,9 @@ One simulated core has steady lookups for 12 s. For the last 10, five other clas
 | 95% | 16.0% | 3.4% | 479 ms |
 
 With edges at 90% and a lost server's lookups at 20%, 47% of the passed-on searches and 43% of the loans were refused. None is now, and the edges bear the excess.
+
+## What we guessed wrongly
+
+**That a class's usual part is enough for it.** With exactly that, its queue stood all through a flood of lookups, so the part faded, and 14% of the usual updates were refused in half a minute.
+Updates that came ten at a time never had a usual part at all, since 20 ms of queue counted as congestion, and 39% were refused. The share is now a quarter above the usual part,
+and updates are congested only after 250 ms. `TestTheUsualUpdatesKeepUpThroughALongFloodOfLookups` shows it.

@@ -16,6 +16,8 @@ const (
 	// Usual use is a mean over its parent's last usualMemory seconds of the whole server, so no idle time makes it fade.
 	// While its class is congested it cannot grow, and fades congestedFade times as slowly.
 	usualMemory, congestedFade = 0.5, 120
+	// headroom multiplies a class's usual part. With none, its queue would stand through any flood, and that part would fade.
+	headroom = 1.25
 	// shedMemory is how long a queue goes on shedding after its last refusal.
 	shedMemory = 100 * time.Millisecond
 )
@@ -193,7 +195,11 @@ func (q *queue) weight() float64 {
 			}
 		}
 	}
-	return max(left, min(q.usual, q.most), cmp.Or(q.least, siblingWeight/float64(max(len(q.parent.active), 1))))
+	usual := q.usual
+	if q.isClass {
+		usual *= headroom
+	}
+	return max(left, min(usual, q.most), cmp.Or(q.least, siblingWeight/float64(max(len(q.parent.active), 1))))
 }
 
 // precedes reports whether one class has had less time for its share than another, which comes earlier in the order.

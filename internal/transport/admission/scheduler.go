@@ -238,8 +238,11 @@ func (s *Scheduler) charge(w *waiter, now, used time.Duration) {
 	s.stats.computed[w.class].Add(int64(used))
 	w.account.charge(now, used)
 	w.ticket.charge(now, used)
-	class := &s.queues[w.class]
-	if class.waiting > 0 && now-class.since > standingQueue {
+	class, standing := &s.queues[w.class], standingQueue
+	if w.class == Update { // one head ends many at once
+		standing = longQueue
+	}
+	if class.waiting > 0 && now-class.since > standing {
 		class.calmFrom = now + calmAfter
 	}
 	w.queue.charge(used.Seconds()/float64(s.cores), now < class.calmFrom)

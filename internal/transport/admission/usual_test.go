@@ -42,3 +42,22 @@ func TestACongestedClassKeepsItsUsualPartBesideOneThatIsCalm(t *testing.T) {
 		t.Errorf("%d handshakes were made in the surge's first second, and %d in its last", early, late)
 	}
 }
+
+// The server is all but full, so the updates' usual part of its work is no more than they need. Then lookups flood it for half a minute.
+func TestTheUsualUpdatesKeepUpThroughALongFloodOfLookups(t *testing.T) {
+	const calm, d, cost, capacity = 4 * time.Second, 30 * time.Second, 2 * time.Millisecond, 500
+	c := newCore(t)
+	var updates outcome
+	c.run(t,
+		c.offer(capacity*12/1000, calm+d, &updates, func() error { // one head ends many at once
+			return c.Each(ctx, admission.Update, 10, func(int, *admission.Turn) error { c.compute(cost); return nil })
+		}),
+		c.offer(capacity*85/100, calm+d, new(outcome), func() error { return c.serve(admission.Lookup, nil, 1, cost) }),
+		func(ctx context.Context) error {
+			c.sleep(calm)
+			return c.offer(capacity/4, d, new(outcome), func() error { return c.serve(admission.Lookup, nil, 1, cost) })(ctx)
+		})
+	if updates.refused > 0 || updates.longest > time.Second {
+		t.Errorf("the updates came to %+v", updates)
+	}
+}
