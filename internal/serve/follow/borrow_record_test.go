@@ -7,13 +7,17 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/role"
+	"keyferry.example/keyferry/internal/serve/cell"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )
 
 func borrowerOn(t *testing.T, disk host.Disk, state protocol.ReplicaState) *Follower {
-	f := &Follower{env: &role.Env{Host: host.OS{}, Disk: disk}, state: state}
+	self := layout.Identity{Name: "a-1", Role: layout.Replica, Log: "old"}
+	cluster := &layout.Cluster{Logs: []*layout.Log{{Name: "old", Cells: []*layout.Cell{{Name: "a", Replicas: []*layout.Node{{Identity: self}}}}}}}
+	env := &role.Env{Self: self, Host: host.OS{}, Disk: disk, Layout: func() *layout.Cluster { return cluster }}
+	f := &Follower{Locator: cell.Locate(env), env: env, state: state}
 	f.borrowed.filing = host.NewSlots(host.OS{}, 1, 1)
 	if err := f.loadBorrowedVote(); err != nil {
 		t.Fatal(err)
