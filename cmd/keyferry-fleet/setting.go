@@ -30,6 +30,7 @@ func (a *app) settingFlags(flags *pflag.FlagSet) *drill.Setting {
 	// This is off because real phones have a budget each, and so repeat more under overload. Turn it on to stand for an app's
 	// server that makes its users' lookups, or to compare with the figures of release 0.7.0. See journal/the-drill-at-the-limit.md.
 	flags.BoolVar(&s.SharedBudget, "shared-budget", false, "have a generator's phones spend one budget of retries, in place of one each")
+	flags.IntVar(&s.Access.Edges, "edges", 1, "the edges inside each generator, of which a request goes to any")
 	flags.BoolVar(&s.Access.Scatter, "scatter", false, "send each request to any replica, not to the one that holds its label")
 
 	flags.IntVar(&s.Shape.Sequencers, "sequencers", 3, "own cluster: sequencers in each log")

@@ -32,6 +32,8 @@ type Setting struct {
 	Shape local.Shape
 	// Model, if set, is that cluster, in place of Shape's numbers.
 	Model *site.Model
+	// Mirrors gives the shared lookup servers of a Shape a mirror_data, which LoseMirrors empties.
+	Mirrors bool
 	// HurryTo is the percentage of labels that a wave's model moves before the load begins.
 	HurryTo float64
 	Access  site.Access
@@ -157,6 +159,14 @@ func (s *Session) reach(ctx context.Context, plan *past.Plan) (err error) {
 			s.Shape.Cluster = s.Model.Cluster()
 			s.later(s.Model.Close)
 		}
+		if s.Mirrors {
+			s.Shape.Cluster = s.Shape.Spec()
+			for _, server := range s.Shape.Cluster.Lookups {
+				if server.MirrorData, err = filepath.Abs(s.mirrors()); err != nil {
+					return err
+				}
+			}
+		}
 		s.later(s.Shares.Close)
 		cluster, err = site.Launch(ctx, s.Dir, s.Shape, plan, s.Progress)
 	} else {
@@ -175,6 +185,13 @@ func (s *Session) reach(ctx context.Context, plan *past.Plan) (err error) {
 		s.later(func() error { s.Site.Close(); return nil })
 	}
 	return err
+}
+
+func (s *Session) mirrors() string { return filepath.Join(s.Dir, "mirrors") }
+
+// LoseMirrors empties the stopped lookup servers' mirror_data, as a power cut does if that is in memory.
+func (s *Session) LoseMirrors() error {
+	return errors.Join(os.RemoveAll(s.mirrors()), os.Mkdir(s.mirrors(), 0o700))
 }
 
 // Say reports progress.

@@ -129,9 +129,14 @@ func (r *Recorder) Note(f func(*Run)) {
 }
 
 // Between summarises the finished operations that were scheduled from the first second up to the end.
-func (r *Recorder) Between(first, end int) *Summary {
-	var total *Second
-	r.Note(func(run *Run) { total = sum(run.Seconds, func(i int) bool { return first <= i && i < end }) })
+func (r *Recorder) Between(first, end int) *Summary { return Together(first, end, r) }
+
+// Together is Between for the operations of several recorders.
+func Together(first, end int, records ...*Recorder) *Summary {
+	total := new(Second)
+	for _, r := range records {
+		r.Note(func(run *Run) { total.merge(sum(run.Seconds, func(i int) bool { return first <= i && i < end })) })
+	}
 	return total.summary(time.Duration(end-first) * time.Second)
 }
 

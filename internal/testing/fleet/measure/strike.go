@@ -44,6 +44,8 @@ type Strike struct {
 	Causes          map[string]uint64 `json:"miss_causes,omitempty"`
 	SurgeCauses     map[string]uint64 `json:"surge_miss_causes,omitempty"`
 
+	// Limit is there for a strike at the limit, whose shares are fixed and not gauged.
+	Limit *AtLimit `json:"at_the_limit,omitempty"`
 	// Gauged is the part of a free run's share with which the lookup servers still carried their capacity.
 	Gauged float64 `json:"gauged_part"`
 	// Shares, Refusals and Warnings are by the nodes' log and role.
@@ -91,6 +93,9 @@ func (s *Strike) headline() string {
 	if len(s.Failures) > 0 {
 		verdict = "FAILED: " + strings.Join(s.Failures, "; ")
 	}
+	if s.Limit != nil {
+		return fmt.Sprintf("%-12s %s: %s", s.Trigger, s.Limit.headline(s), verdict)
+	}
 	return fmt.Sprintf("%-6s %-3s %-24s recovery %4.1f s, %d bystanders missed: %s", s.Phase, s.Log, s.Trigger, s.Recovery, s.BystandersMissed, verdict)
 }
 
@@ -115,7 +120,11 @@ func (s *Strike) String() string {
 		n := s.Shares[kind]
 		shares = append(shares, fmt.Sprintf("%s %.0f/%.0f/%.0f%% of %.2f", kind, 100*n.Before, 100*n.During, 100*n.After, n.Cores))
 	}
-	line("busy", "%s; lookup servers gauged at %.0f%% of a free run's share", strings.Join(shares, ", "), 100*s.Gauged)
+	if s.Limit != nil {
+		s.Limit.print(line)
+	} else {
+		line("busy", "%s; lookup servers gauged at %.0f%% of a free run's share", strings.Join(shares, ", "), 100*s.Gauged)
+	}
 	commonest := func(name string, counts map[string]uint64) {
 		for _, cause := range commonestFirst(counts)[:min(len(counts), mostCauses)] {
 			line(name, "%d: %s", counts[cause], cause)

@@ -76,17 +76,27 @@ func (n *nodes) between(from, to time.Time) []reading {
 	return n.readings[index(from):index(to)]
 }
 
-// busiest returns the cores that the busiest node of each kind used in a period.
-func (n *nodes) busiest(period [2]time.Time) map[string]float64 {
+// used returns the cores that each node used in a period.
+func (n *nodes) used(period [2]time.Time) map[string]float64 {
 	used, readings := map[string]float64{}, n.between(period[0], period[1])
 	if len(readings) < 2 {
 		return used
 	}
 	first, last := readings[0], readings[len(readings)-1]
-	for _, node := range n.site.Layout().Nodes() {
-		used[kind(node)] = max(used[kind(node)], (last.cpu[node.Name]-first.cpu[node.Name])/last.at.Sub(first.at).Seconds())
+	for name, cpu := range last.cpu {
+		used[name] = (cpu - first.cpu[name]) / last.at.Sub(first.at).Seconds()
 	}
 	return used
+}
+
+// busiest returns the cores that the busiest node of each kind used in a period.
+func (n *nodes) busiest(period [2]time.Time) map[string]float64 {
+	most := map[string]float64{}
+	for name, cores := range n.used(period) {
+		k := kind(n.site.Node(name))
+		most[k] = max(most[k], cores)
+	}
+	return most
 }
 
 // shareByUse gives all nodes of a kind one share, by what the busiest has used since the shares were lifted.

@@ -20,7 +20,13 @@ import (
 // Scenario returns the drill's steps, which can be run once. It reads the options when they run.
 func Scenario(o *Options) *drill.Scenario {
 	t := &trial{Options: o}
-	return &drill.Scenario{Name: "overload", Prepare: t.prepare, Play: t.play}
+	return &drill.Scenario{Name: "overload", Prepare: t.prepare, Play: func(ctx context.Context, _ *drill.Drill) error {
+		defer drill.Background(ctx, t.nodes.watch)()
+		if t.AtLimit {
+			return t.playAtLimit(ctx)
+		}
+		return t.play(ctx)
+	}}
 }
 
 // trial is the drill under way.
@@ -28,6 +34,7 @@ type trial struct {
 	*Options
 	*drill.Drill
 	nodes            *nodes
+	machines         *machines // at the limit
 	owners, veterans []dormant.Device
 	// misses has those of the base load that no strike has accounted for. It changes only while the recorder is held.
 	misses []measure.Sample
@@ -39,13 +46,16 @@ func (t *trial) prepare(ctx context.Context, d *drill.Drill) (err error) {
 		return errors.New("this drill starts its own cluster, which has lookup servers and is no --model")
 	}
 	t.Drill, t.nodes = d, &nodes{site: d.Site, shares: &d.Shares}
-	if err := t.nodes.join(d.Site.Layout().Nodes()); err != nil {
-		return err
-	}
 	if err := d.Shares.JoinSelf(); err != nil {
 		return err
 	}
 	d.Record.OnMiss(func(s measure.Sample) { t.misses = append(t.misses, s) })
+	if t.AtLimit {
+		return t.prepareMachines()
+	}
+	if err := t.nodes.join(d.Site.Layout().Nodes()); err != nil {
+		return err
+	}
 	if t.pulls(d.Seed, "owners") || t.pulls(d.Seed, "one-label") {
 		t.owners, err = d.MakeDevices(ctx, "owners", dormant.Group{Count: 600, Shortest: 2 * week, Longest: 8 * week, Missed: [2]int{3, 8}})
 	}
@@ -58,8 +68,7 @@ func (t *trial) prepare(ctx context.Context, d *drill.Drill) (err error) {
 	return err
 }
 
-func (t *trial) play(ctx context.Context, _ *drill.Drill) (err error) {
-	defer drill.Background(ctx, t.nodes.watch)()
+func (t *trial) play(ctx context.Context) (err error) {
 	defer func() { err = errors.Join(err, t.nodes.lift()) }() // for the final check
 	for _, phase := range Phases() {
 		for i, p := range t.plan(t.Seed, phase) {

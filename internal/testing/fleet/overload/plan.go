@@ -36,10 +36,17 @@ type Options struct {
 	Length, Patience time.Duration
 	// Squeeze divides the lookup servers' gauged share.
 	Squeeze float64
+	// AtLimit chooses the other mode, whose Triggers are of [LimitTriggers]. Patience is then how long it watches after each.
+	AtLimit bool
+	// Share is then the cores of each lookup server, and VoterShare those of each machine of voters.
+	Share, VoterShare float64
 }
 
 // Check refuses options that describe no drill.
 func (o *Options) Check() error {
+	if o.AtLimit {
+		return o.checkAtLimit()
+	}
 	for _, phase := range o.Phases {
 		if !slices.Contains(Phases(), phase) {
 			return fmt.Errorf("a phase is one of %v, not %q", Phases(), phase)

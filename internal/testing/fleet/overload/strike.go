@@ -10,6 +10,7 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/testing/fleet/load"
 	"keyferry.example/keyferry/internal/testing/fleet/measure"
 	"keyferry.example/keyferry/internal/testing/fleet/site"
@@ -28,6 +29,7 @@ type strike struct {
 	surges    sync.WaitGroup
 	outage    outage
 	gauged    float64 // the part of a free run's share with which the lookup servers carried their capacity
+	capacity  float64 // in lookups a second, if a strike at the limit has found that
 
 	mu      sync.Mutex
 	victims []string
@@ -48,8 +50,7 @@ func (t *trial) strike(ctx context.Context, p planned) error {
 	if err != nil {
 		return err
 	}
-	t.Say("%4.0f s: %v", t.Elapsed().Seconds(), row)
-	t.Record.Note(func(run *measure.Run) { run.Strikes = append(run.Strikes, *row) })
+	t.enterRow(row)
 	if row.Recovered && row.Drained < t.Patience.Seconds() && len(t.nodes.dead()) == 0 {
 		return nil
 	}
@@ -57,6 +58,11 @@ func (t *trial) strike(ctx context.Context, p planned) error {
 		return err
 	}
 	return t.awaitCalm(ctx)
+}
+
+func (t *trial) enterRow(row *measure.Strike) {
+	t.Say("%4.0f s: %v", t.Elapsed().Seconds(), row)
+	t.Record.Note(func(run *measure.Run) { run.Strikes = append(run.Strikes, *row) })
 }
 
 // openEdge starts a further edge, and returns its phones.
@@ -97,14 +103,19 @@ func (s *strike) run(ctx context.Context) (*measure.Strike, error) {
 	s.surges.Wait()
 	s.describe(row, watched)
 	s.nodes.evidence(ctx).since(before, row)
-	row.DiskWait = (diskWait() - waited).Seconds() / time.Since(started).Seconds()
-	now := s.Watch.State().Census
-	row.Moved = (now.Labels - now.Live) - (census.Labels - census.Live)
+	s.noteSetting(row, census, started, waited)
 	row.Failures = slices.Concat(failures(row), s.nodes.casualties(gauging))
 	if s.phase == inMove && census.Live == 0 {
 		row.Failures = append(row.Failures, "the move had already ended")
 	}
 	return row, nil
+}
+
+// noteSetting enters how far the move has come and how long disks were waited for, given their readings at some time.
+func (s *strike) noteSetting(row *measure.Strike, census epoch.Census, started time.Time, waited time.Duration) {
+	row.DiskWait = (diskWait() - waited).Seconds() / time.Since(started).Seconds()
+	now := s.Watch.State().Census
+	row.Moved = (now.Labels - now.Live) - (census.Labels - census.Live)
 }
 
 // disturb holds the nodes to their shares, lets the load run calmly under them, and pulls the triggers. It returns once they have all ended.

@@ -3,7 +3,9 @@ package site
 import (
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"runtime/pprof"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -26,10 +28,15 @@ const EdgeLabel = "edge"
 var edgeLabels = pprof.WithLabels(context.Background(), pprof.Labels(EdgeLabel, "true"))
 
 // Edge is the product's edge, in the generator's process. Only the phones' connections to it are left out.
+// It may be several, of which each request goes to any.
 type Edge struct {
-	edge    *edge.Edge
+	edges   []*startingEdge
 	metrics *prometheus.Registry
 	tops    atomic.Pointer[func(bytes int)]
+}
+
+type startingEdge struct {
+	*edge.Edge
 	started atomic.Bool
 }
 
@@ -40,34 +47,49 @@ func direct(ctx context.Context, url string, request *api.Request, next api.Tran
 	return next.RoundTrip(ctx, url, request)
 }
 
-func (s *Site) startEdge(region string, carry link) (e *Edge, err error) {
-	e = &Edge{metrics: prometheus.NewRegistry()}
+func (s *Site) startEdge(region string, carry link) (*Edge, error) {
+	e := &Edge{metrics: prometheus.NewRegistry()}
 	file := s.NewEdge(s.access.lookupLife(), lookupRate)
 	pprof.SetGoroutineLabels(edgeLabels) // the goroutines that the edge starts inherit them
 	defer pprof.SetGoroutineLabels(context.Background())
-	e.edge, err = edge.New(edge.Options{
-		Servers: file.Servers, Authorities: []byte(file.Authorities), Token: func(context.Context) (string, error) { return file.Token, nil },
-		Region: region, Memory: 8 << 30, Metrics: e.metrics, Logger: slog.New(slog.DiscardHandler),
-		Intercept: func(ctx context.Context, url string, request *api.Request, next api.Transport) (*api.Reply, error) {
-			if count := e.tops.Load(); request.Op == api.OpTop && count != nil && pipeline.FetchesTop(ctx) {
-				request.Received = *count
-			}
-			return phone.Ask(ctx, s.servers[url], func() (*api.Reply, error) { return carry(ctx, url, request, next) })
-		},
-	})
-	return e, err
+	for i := range max(s.access.Edges, 1) {
+		one, err := edge.New(edge.Options{
+			Servers: file.Servers, Authorities: []byte(file.Authorities), Token: func(context.Context) (string, error) { return file.Token, nil },
+			Region: region, Memory: 8 << 30, Logger: slog.New(slog.DiscardHandler),
+			Metrics: prometheus.WrapRegistererWith(prometheus.Labels{"number": strconv.Itoa(i)}, e.metrics),
+			Intercept: func(ctx context.Context, url string, request *api.Request, next api.Transport) (*api.Reply, error) {
+				if count := e.tops.Load(); request.Op == api.OpTop && count != nil && pipeline.FetchesTop(ctx) {
+					request.Received = *count
+				}
+				return phone.Ask(ctx, s.servers[url], func() (*api.Reply, error) { return carry(ctx, url, request, next) })
+			},
+		})
+		if err != nil {
+			e.close()
+			return nil, err
+		}
+		e.edges = append(e.edges, &startingEdge{Edge: one})
+	}
+	return e, nil
 }
 
 // RoundTrip implements api.Transport. Like the program's listener, it keeps a request waiting until the edge is first ready.
 func (e *Edge) RoundTrip(ctx context.Context, url string, request *api.Request) (*api.Reply, error) {
 	pprof.SetGoroutineLabels(edgeLabels)
 	defer pprof.SetGoroutineLabels(context.Background())
-	if !e.started.Load() {
+	one := e.edges[rand.N(len(e.edges))]
+	if !one.started.Load() {
 		limited, cancel := context.WithTimeout(ctx, 5*time.Second)
 		defer cancel()
-		e.started.Store(e.edge.WaitReady(limited) == nil)
+		one.started.Store(one.WaitReady(limited) == nil)
 	}
-	return e.edge.RoundTrip(ctx, url, request)
+	return one.RoundTrip(ctx, url, request)
+}
+
+func (e *Edge) close() {
+	for _, one := range e.edges {
+		one.Close()
+	}
 }
 
 // CountTops has a function told the length of each top that the edge fetches from now on. All lookups share those.

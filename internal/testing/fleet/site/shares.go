@@ -1,9 +1,14 @@
 package site
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"os"
+	"os/exec"
 	"runtime"
+	"strconv"
+	"strings"
 	"time"
 )
 
@@ -18,7 +23,11 @@ const (
 
 // Shares holds named groups of processes to shares of this machine's processors.
 // The zero value is ready, and safe for concurrent use.
-type Shares struct{ controlGroups }
+type Shares struct {
+	controlGroups
+	// Period, if set, replaces quotaPeriod.
+	Period time.Duration
+}
 
 // Join puts a process in a group.
 func (s *Shares) Join(group string, pid int) error {
@@ -34,10 +43,19 @@ func (s *Shares) JoinSelf() error {
 
 // Hold gives a group so much processor time.
 func (s *Shares) Hold(group string, cores float64) error {
-	period := max(quotaPeriod, time.Duration(float64(leastQuota)/cores))
+	period := max(cmp.Or(s.Period, quotaPeriod), time.Duration(float64(leastQuota)/cores))
 	quota := max(leastQuota, time.Duration(cores*float64(period)))
 	return errors.Join(s.set("cpu", group, "cpu.cfs_period_us", period.Microseconds()), s.set("cpu", group, "cpu.cfs_quota_us", quota.Microseconds()))
 }
 
 // Lift lets a group use any processor time.
 func (s *Shares) Lift(group string) error { return s.set("cpu", group, "cpu.cfs_quota_us", -1) }
+
+// Pin keeps every thread of a process on some processors.
+func Pin(pid int, processors []uint64) error {
+	list := strings.ReplaceAll(strings.Trim(fmt.Sprint(processors), "[]"), " ", ",")
+	if out, err := exec.Command("taskset", "--all-tasks", "--pid", "--cpu-list", list, strconv.Itoa(pid)).CombinedOutput(); err != nil {
+		return fmt.Errorf("keeping process %d on processors %s: %w: %s", pid, list, err, out)
+	}
+	return nil
+}

@@ -30,6 +30,8 @@ type Access struct {
 	Scatter bool
 	// Compact asks for the short and compact encodings over HTTP. An edge always does.
 	Compact bool
+	// Edges is how many the generator has, if that is more than one.
+	Edges int
 	// OwnToken gives the edge and its phones tokens of their own. Otherwise all generators share theirs, as a deployment's edges do.
 	OwnToken bool
 	// MemoEntries is how many VRF and signature checks are remembered. Zero means none.
@@ -215,7 +217,7 @@ func (s *Site) Close() {
 		edges = s.Regions.edges
 	}
 	for _, e := range edges {
-		e.edge.Close()
+		e.close()
 	}
 	s.pipes.Close()
 	s.http.Close()
