@@ -548,7 +548,8 @@ func (d *Delivery) launch(ctx context.Context, request *api.Request, box *mailbo
 
 // attempt may outlive the delivery, so it reads only the fields that never change.
 func (d *Delivery) attempt(ctx context.Context, url string, own *api.Request, box *mailbox) {
-	start, a := d.now(), &attempt{url: url}
+	start := d.now()
+	a := &attempt{url: url, sent: start}
 	if d.effort.bulk() {
 		ctx, a.drop = context.WithCancel(ctx)
 		defer a.drop()

@@ -28,10 +28,10 @@ type mailbox struct {
 	furthest progress
 	// rivals are the attempts whose replies have begun to arrive, until they end or are dropped.
 	rivals []*attempt
-	// kept is the address for whose sake others were dropped. If its attempt fails, later replies are
+	// dropped says that attempts have been dropped for the leading one's sake. If that then fails or stalls, later replies are
 	// credited with the steps that it had made, since the dropped ones would have gone on. That happens once.
-	kept   string
-	credit int
+	dropped bool
+	credit  int
 	// settleBy is the uptime until which an attempt that has had to open a connection is left alone.
 	settleBy atomic.Int64
 }
@@ -42,9 +42,6 @@ func (m *mailbox) put(a arrival) (first bool) {
 	defer m.mu.Unlock()
 	m.arrivals = append(m.arrivals, a)
 	m.rivals = slices.DeleteFunc(m.rivals, func(r *attempt) bool { return r.url == a.url })
-	if a.err != nil && a.url == m.kept && m.credit == 0 {
-		m.credit = m.furthest.steps
-	}
 	m.signal()
 	first = a.err == nil && !m.replied
 	m.replied = m.replied || first
@@ -60,6 +57,7 @@ type progress struct {
 // attempt is one request to one address. The mailbox guards its counts.
 type attempt struct {
 	url  string
+	sent time.Duration // an uptime
 	drop context.CancelFunc // nil if it may not be dropped
 
 	steps  int
@@ -74,6 +72,9 @@ func (m *mailbox) advance(a *attempt, now time.Duration) {
 	defer m.mu.Unlock()
 	if a.steps++; a.steps == 1 {
 		a.began, a.behind, m.rivals = now, m.furthest.steps, append(m.rivals, a)
+		if m.dropped && m.credit == 0 && m.furthest.at <= a.sent {
+			m.credit = m.furthest.steps
+		}
 	}
 	if steps := a.steps + m.credit; steps > m.furthest.steps {
 		m.furthest = progress{steps, now}
@@ -90,7 +91,7 @@ func (m *mailbox) dropCopies(lead *attempt) {
 			return false
 		}
 		r.drop()
-		m.kept = lead.url
+		m.dropped = true
 		return true
 	})
 }

@@ -17,6 +17,7 @@ type slowLink struct {
 	turn    chan struct{}
 	steps   int          // of a reply
 	breaks  atomic.Int32 // the step at which one reply fails, if it is not zero
+	stalls  atomic.Int32 // likewise, the step at which one stands still
 	carried atomic.Int32
 }
 
@@ -30,6 +31,10 @@ func (l *slowLink) RoundTrip(ctx context.Context, _ string, request *api.Request
 		}
 		if l.breaks.CompareAndSwap(int32(step), 0) {
 			return nil, api.Errorf(api.Unavailable, "the connection was reset")
+		}
+		if l.stalls.CompareAndSwap(int32(step), 0) {
+			time.Sleep(10 * time.Minute)
+			return nil, context.DeadlineExceeded
 		}
 		l.turn <- struct{}{}
 		time.Sleep(slowStep)
@@ -72,6 +77,16 @@ func TestADroppedAddressIsAskedAgainIfTheOtherReplyFails(t *testing.T) {
 		link.breaks.Store(30)
 		if failed := link.send(t); link.carried.Load() > 82 || failed != 1 {
 			t.Errorf("the link carried %d steps, and %d addresses were blamed", link.carried.Load(), failed)
+		}
+	})
+}
+
+func TestADroppedAddressIsAskedAgainIfTheOtherReplyStalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link := &slowLink{turn: make(chan struct{}, 1), steps: 40}
+		link.stalls.Store(30)
+		if link.send(t); link.carried.Load() > 82 {
+			t.Errorf("the link carried %d steps", link.carried.Load())
 		}
 	})
 }
