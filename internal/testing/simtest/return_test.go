@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
@@ -65,5 +66,31 @@ func TestAnEdgeGetsNoOldHeadAndNoSecondHopBesideAServerThatIsBehind(t *testing.T
 	}
 	if *detours > 0 {
 		t.Errorf("the servers made %d calls for the edge's lookups", *detours)
+	}
+}
+
+// An edge goes by the layout, which names the new servers long before they have loaded. The former holders still have the records.
+func TestAnEdgesLookupsSpareTheVotersWhileNewServersLoad(t *testing.T) {
+	c := start(t, 1, shape{logs: 1, sequencers: 1, lookups: 6, cells: []int{1, 1, 1}, bits: 6})
+	labels, toVoters := c.accounts(200), 0
+	isNew := func(name string) bool { return slices.Index(layout.Names(c.Layout.Logs[0].Lookups), name) >= 6 }
+	c.Net.Intercept = func(m sim.Message) bool {
+		if isLoan(m) || isReadOfAVoter(m) {
+			toVoters++
+		}
+		return m.Answer || !isNew(m.From.Name)
+	}
+	c.haveLookups(11)
+	e := c.startEdge()
+	c.Sleep(15 * time.Second)
+	labels = slices.DeleteFunc(labels, func(label string) bool {
+		holders, _ := c.lookupHolders(label)
+		return !isNew(holders[0]) || !isNew(holders[1])
+	})
+	for _, label := range labels {
+		c.must(second(e.RoundTrip(ctx, c.Layout.Logs[0].Lookups[0].URL(), new(plainSearch(label)))))
+	}
+	if len(labels) < 10 || toVoters > 0 {
+		t.Errorf("%d lookups of labels with two new holders made %d calls to voters", len(labels), toVoters)
 	}
 }
