@@ -1,0 +1,51 @@
+# One hop, and one layer that fails over
+
+## The problem
+
+In 0.7.0 four layers could repeat a lookup: the phone, the edge, a server that passed it on, and a server that borrowed. Each took slowness for a reason.
+An edge also *spilled* a label's lookups to other servers while its holders were slow, and those passed them back to the same holders.
+So on a nearly full cluster, a tenth of the calls were hedges before anything had failed, and the budget that a failure needed was already spent.
+
+## What stands
+
+[A lookup's fate](../internal/serve/route/README.md#a-lookups-fate) has the rules. These were the choices.
+
+| Question | Chosen | Not chosen |
+| --- | --- | --- |
+| When is a lookup hedged? | Only while its server answers no call at all | After a fixed 250 ms. One slow server in four would then cost more than the 20 ms that `TestLookupsGoRoundASlowOrSilentServer` allows. |
+| How often? | Once after a refusal, but past up to three silent servers | Two calls whatever happens. Both holders of a label can stall together, and `TestSlowLookupServerSeeds` allows no miss then. A silent server does no work. |
+| How does a server know to take no second hop? | The edge says so in each request | By the edge's token. A program may have that token and not know the shares, and all its lookups would then be borrowed from the voters. |
+| How does a pipeline carry the terms? | A third protocol name, and three bytes before each request | A flag. None was left, and a server of 0.7.0 would refuse the request. |
+| Who finds out that a server is back? | The edge, by asking for routes | Phones' lookups as probes. A server that is far behind answers those quickly, within its lease. |
+| What if most servers are absent? | Their labels' lookups go to them all the same | Stand-ins until none is ready. With one ready server of seven, that one would borrow for five lookups in seven, and lose its own. |
+| Are repeats shed first? | No. The attempt only keeps a server from hedging again. | A second attempt is now nearly always a lookup that was saved from a dead server. |
+
+Deleted: spills, the servers' own stand-ins, the spare and the foreign hedge, a hedge's cost, and the edge's two limits for hung servers. Spilling also spread a flood of one label,
+so lookup servers now use the count of popular labels that lookup cells had. The first holder of a label's trails keeps its lookups by a slack of 40 ms in the ordinary choice.
+
+HTTP carries no terms. A phone's patience is longer than any queue of lookups, so they would change nothing.
+
+## Figures
+
+Seven lookup servers and three cells ran on five cores, each held to a share in periods of 10 ms, with 5,000 lookups a second in a move. Some servers were paused for 30 s.
+"Before" is bcef5f2a, which already has the fixed order of classes. "After" is a40973a7, whose phones also repeat differently. Each figure is from one run. A try is a request that left the edge, for each log asked.
+
+| Setting | | Tries, before the fault | Tries, while away | Missed while away | Missed in the 15 s after |
+| --- | --- | ---: | ---: | ---: | ---: |
+| Two paused, and the rest 90 to 100% busy | Before | 1.12 | 1.10 to 1.13 | 70 | 5,652, and 17% of the worst 5 s |
+| | After | 1.05 | 1.00 to 1.02 | 0 | 129, and 0.45% |
+
+The edge's absences and the single hop were built together, since each replaces a part of spilling, so we have no figure for one without the other.
+The tries before the fault are hedges of servers that had used up their share of a period, and so were silent.
+
+## What went wrong on the way
+
+- **A server that was two heads behind came back at once.** It was not late, but refused the labels that had just moved, so a lookup met two refusals. Eleven of 30 seeds missed some. An absent server must now also reach the head that the edge had seen.
+- **A dead server among busy ones kept its lookups.** Its calls were all overtaken after about the usual wait, so its mean looked usual. Calls that were given up now count as silence wherever a peer is chosen.
+- **New servers are named long before they hold anything.** A stand-in would have borrowed all their labels from the voters. It now passes a lookup on while a former holder still serves the partition.
+
+## Open
+
+- The request path grew. Package `relay` has about 180 lines more than in 0.7.0, and `rpc` lost about as many with spilling as hedging by silence and the terms added.
+- A batch is not hedged, so a holder that has just fallen silent delays a sync by 600 ms.
+- A server's `/readyz` still goes by its lease. A balancer in front of phones with no edge sends them to a server that is up to a lease behind.
