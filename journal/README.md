@@ -130,7 +130,7 @@ Where a later entry changed part of a decision, the row says so.
 | [Crossing a seal](crossing-a-seal.md) | How does a lookup then take one request to each log, and why is that sound? |
 | [A lookup server's memory](a-lookup-servers-memory.md) | What must fit at the end of a move, and which layout has room? |
 | [Why two of 32 edges were spared, and a name for each edge](edges-names.md) | How are edges that share a token kept equal? |
-| [Any lookup server answers any search](any-lookup-server-answers-any-search.md) | Who answers while both of a label's holders are slow? |
+| [Any lookup server answers any search](any-lookup-server-answers-any-search.md) | Who answers while both of a label's holders are slow? **Since then:** Lookups no longer spill: see [One hop](one-hop.md). |
 | [The edge's own cost, and the generator's](a-cheaper-edge.md) | Where does an edge's time go, and what did not pay? |
 | [Lookup cells](lookup-cells.md) | How does a read tier work with no mirror? |
 | [Filling the trails](filling-the-trails.md) | Why does a lookup cell fetch trails that nobody has asked for? |
@@ -166,6 +166,7 @@ Where a later entry changed part of a decision, the row says so.
 | [A backlog of monitoring](monitoring-backlog.md) | How did the gateway collapse once the voters no longer did? |
 | [A crowd of owners](a-crowd-of-owners.md) | Why did returning phones get lookups refused, and which strikes still fail? |
 | [Workers replace the gate](workers-replace-the-gate.md) | What does one fair queue on measured time gain, and which strikes still fail? |
+| [One hop](one-hop.md) | Who repeats a lookup, and when? |
 | [Windows: an excess waits at its edge](windows.md) | How does a server tell an edge how much to send? |
 | [Long requests keep their place](long-requests-keep-their-place.md) | Why did monitoring finish almost nothing? |
 | [Monitoring passes a gate](monitoring-passes-a-gate.md) | Why did monitoring collapse in a grown log, and what does its bound cost? |
