@@ -7,3 +7,48 @@ On 27 machines, 0.7.0 missed more lookups when a lookup server came back than wh
 
 1. **Why does a server's return cost more than its absence?** The first run is of 7a00dcaa, before any change for this. It samples every node's counters each second, and profiles them around the return. It ends as soon as that is answered.
 2. **Do the changes meet the targets for a nearly full cluster?** The second run repeats the faults, and goes on through the seal and the wave.
+
+Both runs are `drill wave --calm 60s --monitor-turn 2m` with leases of 30 s: 43 server cores, 10 million accounts and 50,000 lookups a second. The faults come from outside, in the move.
+Traffic goes through tunnels that use the machines' own cores, and the hosts took 4 to 19% of the time. Machines differ by up to a factor of two, so two clusters are not alike.
+
+## The first run: lateness was contagious
+
+The seed was 7310591. The lookup servers were 41 to 47% idle, and the voters 7 to 10%.
+
+| Fault, for 30 s | Lookups missed while it lasted | After it |
+| --- | ---: | ---: |
+| A lookup server is paused, at 6% moved | 0 | 49,217 |
+| Another is cut off, at 14% | 0 | 26,540 |
+| The first again, with the patch below, at about 45% | 233 | 372 |
+| A third is paused, with the patch | 2 | 5 |
+
+**The counters of the servers that never left gave it away.** These are the old log's searches a second, as the paused server, number 3, came back.
+
+| Second | 1 | 2 | 3 | 4 | 5 | 7 |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| 1 | 10,706 | 10,582 | 90 | 10,220 | 11,396 | 8,073 |
+| 2 | 16,080 | **1,612** | 76 | **549** | 14,921 | 14,762 |
+| 3 | 9,426 | 8,185 | 1,326 | 3,399 | **2,928** | 11,218 |
+| 4 | **3,044** | 14,058 | 5,123 | 5,884 | 10,054 | **3,116** |
+
+Servers 2 and 4 were quick, with empty queues, and yet the edges left them for two seconds. In the same second they began to refuse tops as not found. Server 3 was getting almost nothing from edges.
+Two seconds is how long an edge shuns a server whose answer has an old head. So:
+
+1. A healthy server passed a lookup on to the one that had returned. That answered at its head of 27 s before, which its lease allowed.
+2. The healthy server relayed the answer, and the edge blamed it for the old head.
+3. Its lookups went to stand-ins, which passed them on in turn, some to the stale server, and were blamed too.
+4. The load swung between ever fewer servers, up to 22,000 a second on one. Repeats reached 7,000 a second, and loans from the voters 4,000.
+
+Three lines proved it: a passed-on lookup demanded a head within three of the forwarder's own. We restarted the seven servers with those in the same run.
+That also explains why a restart cost less than a pause, since a new process has no lease, and why the bug hid on one machine, where little is passed on while a server is away.
+
+**Our wrong guesses** were that the returning server's catching up starved the voters, and that it took its share too soon. The voters' queues grew only two seconds after the swings began.
+It did take 5,000 to 7,700 searches a second at a head over 18 s old, so over 1% of those ten seconds' answers were that old. But the misses came from the others.
+
+**With one server already down,** which was our mistake in the restarts, the patched cluster still missed 5 to 9% of ten seconds' lookups, in a second server's absence as at its return.
+
+**A power cut** at 50% moved lost every mirror. By another mistake the voters stayed down for four minutes. From their restart, they took 35 s to open, and every lookup was answered after 185 to 190 s, where 0.7.0 took twelve minutes.
+The old log's copy took 110 to 150 s, with no idle time on the voters, of which the copy had 5 to 9%. Six updates in ten were missed meanwhile.
+The backlog of 42,000 monitoring devices then displaced no lookup, and an answer was back at 5.0 kB after 40 s, against 4.4 before.
+
+We stopped there. No answer was wrong, and all 10,084,883 labels passed the final check. The run cost 58 core-hours.
