@@ -170,7 +170,7 @@ func (r traceDraw) liftedDistrust() []traceMove {
 		sequel = slices.Concat(edit, []traceMove{{kind: ventureMove}}, r.maybe(shortWait), []traceMove{play(drawFrom(r, lookupMove, ownMove, monitorMove), reader), {kind: unexpectMove}}, edit)
 	}
 	return slices.Concat(
-		[]traceMove{play(ownMove, tabletPhone), play(updateMove, tabletPhone), {kind: backupMove}, play(updateMove, tabletPhone), play(lookupMove, reader), {kind: recoverMove}, {kind: waitMove}},
+		[]traceMove{play(ownMove, ownerPhone), play(ownMove, tabletPhone), play(updateMove, tabletPhone), {kind: backupMove}, play(updateMove, tabletPhone), play(lookupMove, reader), {kind: recoverMove}, {kind: waitMove}},
 		[]traceMove{play(lookupMove, reader), play(monitorMove, reader)}, sequel, []traceMove{r.move(lookupMove, reader)})
 }
 

@@ -82,7 +82,7 @@ func (w *traceWorld) venture(traceMove) string {
 	if err := p.Expect(ctx, []byte(tracedLabel), []byte(value), w.now.Add(3650*day)); err != nil {
 		w.breaks("the owner cannot expect a value: %v", err)
 	}
-	p.venturing = value
+	p.venturing, p.told[value], p.expected[value] = value, true, true // so a version that it has yet to read is no change
 	return fmt.Sprintf("the owner expects %q, which the label has", value)
 }
 

@@ -22,5 +22,6 @@ To lift nothing while a value is awaited fails once `Monitor` has ended the expe
 **Tests.** `TestUnexpectBringsTheFlagBackThoughTheLabelWasReadMeanwhile`, `TestARevivedKeyIsFlaggedIfItIsWrittenAgainAfterTheDistrustHasEnded` and a new step of
 `TestAStateOfRelease070KeepsItsFlags` failed before. The search for dishonest logs has a rule and a story for each fault, and a planted bug for each.
 Its first rule wrongly required the flag of a device that had itself saved the revived value, which seed 120 showed. Seeds 310,000,000 to 310,003,999 then passed.
+A planted bug then showed that the story never reached `Unexpect`, since its owner had not joined. With that mended, the honest half of 320,000,000 to 320,001,999 passed.
 
 **Cost.** About 100 bytes of state stay for each label that lost a value. A label keeps its latest 32 revived values.

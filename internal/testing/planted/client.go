@@ -120,7 +120,7 @@ var ClientBugs = []ClientBug{
 		{"client/internal/monitor/expected.go", " && !d.lastIsWithheld() {", " {"},
 	}}, hidden},
 	{Bug{"withheld-value-ends-the-comparison", []Edit{
-		{"client/internal/monitor/draft.go", "\t\td.suspendCopy(id, content, verdict)\n", ""},
+		{"client/internal/monitor/draft.go", "\t\td.suspendCopy(id, content)\n", ""},
 	}}, hidden},
 
 	// Duties that a phone could drop.
@@ -181,7 +181,7 @@ var ClientBugs = []ClientBug{
 		{"client/internal/state/state.go", "\t\t\tsetMark(s, label, m)\n", "setMark(s, label, m)\nlift(s, []byte(label), unkept, unkept)\n"},
 	}}, unchecked},
 	{Bug{"any-answer-ends-the-distrust", []Edit{
-		{"client/internal/state/distrust.go", "if id == CheckID(s, digest) {", "if true {"},
+		{"client/internal/state/distrust.go", "if id == CheckID(s, digest) {", "if id = CheckID(s, digest); true {"},
 	}}, unchecked},
 	{Bug{"unexpect-leaves-the-distrust-lifted", []Edit{
 		{"client/internal/state/distrust.go", "; d.LiftedBy == digest {", "; false {"},
