@@ -11,6 +11,7 @@ import (
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/serve/follow"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/store/paged"
 )
@@ -109,7 +110,7 @@ func (n *node) deleteFolder(path string, owner *layout.Node) error {
 	if err != nil {
 		return err
 	}
-	for _, rest := range []string{filepath.Join(path, ownerFile.Name), lockPath(path), filepath.Dir(lockPath(path)), path} {
+	for _, rest := range []string{filepath.Join(path, follow.RosterFile), filepath.Join(path, ownerFile.Name), lockPath(path), filepath.Dir(lockPath(path)), path} {
 		_ = os.Remove(rest) // none of these holds a value, and a mount point stays
 	}
 	if len(files) > 0 {

@@ -87,7 +87,7 @@ type Follower struct {
 
 // New returns a Follower, which answers for its state at once.
 func New(env *role.Env, locator *cell.Locator, options Options) *Follower {
-	f := &Follower{Locator: locator, env: env, options: options, roster: incarnation.New(env, rosterFile)}
+	f := &Follower{Locator: locator, env: env, options: options, roster: incarnation.New(env, RosterFile)}
 	f.state.Phase, f.Audits = protocol.Opening, newAudits(f)
 	f.borrowed.filing = host.NewSlots(env.Host, 1, math.MaxInt)
 	f.Leases = lease.NewKeeper(env, f, f.roster.Process())

@@ -15,8 +15,8 @@ import (
 // A replica that starts cannot tell whether an earlier process still votes under its name. A head that rested on
 // such a vote would be missing from this disk. So before it earns its vote, it has the sequencers refuse that process.
 
-// rosterFile holds the last ID that the replica took.
-const rosterFile = "incarnation"
+// RosterFile holds the last ID that a replica took, or says that a server has been found at its address.
+const RosterFile = "incarnation"
 
 // keepJoined has the other nodes take this process for the replica, and returns when they take another.
 func (f *Follower) keepJoined(ctx context.Context) error {
