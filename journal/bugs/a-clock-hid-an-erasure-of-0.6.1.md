@@ -11,3 +11,4 @@ Found by reading.
 **Cost.** An erasure that 0.6.1 left unfinished after a recovery also counts as missed, and holds up a move until it is repeated or withdrawn. So does an incomplete repeat by 0.6.0.
 
 **Test.** `TestAFastClockHidesNoErasureOfRelease061ThatARecoveryLacked` failed before the fix.
+On real processes, with a record that we had edited into that release's form, `erasures` exited with 0 before the fix, and now exits with 3. No seed draws this fault.

@@ -19,3 +19,4 @@ We did not let a repeat simply cover all up to its start. A start that no head d
 
 **Tests.** `TestARecoveryAsksAboutAKilledErasureThatFollowedAThiefs` and `TestARecoveryDoesNotSayThatOnlyAClockDatesAThiefsErasure` failed before their fixes.
 `TestAKilledRepeatTakesNoExtentFromALaterErasure` guards the spared value.
+Without the fix, 1 of the seeds 0 to 29 of `TestRecoverySeeds` fails. On real processes both bugs showed before their fixes, and neither does now.

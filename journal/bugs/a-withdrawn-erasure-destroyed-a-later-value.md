@@ -17,3 +17,4 @@ Reading the record before each write would only have narrowed the window.
 A withdrawal from another folder counts only if a keeper that has it answers the command.
 
 **Tests.** `TestAStalledErasureDestroysNothingOnceItIsWithdrawnWithNoMove` withdraws in four ways, one of which is a fill's note alone. All failed before the fix. `TestErasureSeeds` now withdraws stalled attempts.
+If the second look passes over a withdrawal, its seeds 0 to 2 all fail. On real processes the value was lost before the fix, and is kept with it.

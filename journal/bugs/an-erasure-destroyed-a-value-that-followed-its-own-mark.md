@@ -22,3 +22,4 @@ A copy with another opening, of a label that has not left, is a stale one from a
 **Cost.** A label that needs a second look costs about two more searches in each earlier log. During the roll from 0.7.0 that is every label. If an earlier log is silent, the erasure of such labels fails in the later log too, and must be repeated, as the silence already required.
 
 **Tests.** `TestAnErasureKeepsAValueThatIsSavedAfterItsMarkAndMoves` has six orders, against replicas of both releases, and all twelve failed before the fix. `TestErasureSeeds` now stalls attempts between the logs.
+Without the search, 3 of its seeds 0 to 3 fail. On real processes we stopped the command after its mark: the value was lost before the fix, and is kept with it.

@@ -14,3 +14,4 @@ Doubting every unlisted log would need no field, but would question each value t
 **Cost.** Incomplete records of earlier releases have no mark, so they do raise that question, until they are repeated or withdrawn.
 
 **Test.** `TestACopyInALogThatAStalledErasureLackedIsNotTakenForALaterValue` failed before the fix.
+On real processes, with the earlier log lost, the key was served before the fix, and the recovery now asks. No seed draws this fault.

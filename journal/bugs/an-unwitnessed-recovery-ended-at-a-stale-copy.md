@@ -16,3 +16,4 @@ We first asked before the copies were checked, to save the operator that wait. B
 
 **Tests.** `TestARecoveryWithoutWitnessesAsksBeforeItEndsALogAtAStaleCopy` has lost witnesses, emptied ones and none. It and `TestALaterCopyOfAStolenLogIsNotRecommended` failed before the fixes.
 In `TestRecoverySeeds` the last stale copy may now pass for a replica's folder. The simulated operator names the head when asked.
+If the waiver lifts the question, 3 of the seeds 0 to 29 fail. On real processes the revoked key came back unasked before the fix, and the command now refuses.
