@@ -217,12 +217,17 @@ func (s *saga) eraseOne() { s.noteMarked(s.eraseAny()) }
 func (s *saga) eraseAny() (label string) {
 	defer s.missetClock()()
 	label = pick(s.cluster, s.labels)
-	if s.Chance(0.5) {
-		s.erase(label)
-	} else {
-		s.distant = append(s.distant, s.colleague())
-		s.need(s.eraseFrom(s.distant[len(s.distant)-1], label))
+	folder := s.folder
+	if !s.Chance(0.5) {
+		folder = s.colleague()
+		s.distant = append(s.distant, folder)
 	}
+	err := s.eraseFrom(folder, label)
+	if api.Is(err, api.Unavailable) && s.Elapsed() < refillTime { // the keepers of a new cluster have yet to ask each other
+		s.Sleep(refillTime)
+		err = s.eraseFrom(folder, label)
+	}
+	s.need(err)
 	s.noteErased(label)
 	return label
 }
