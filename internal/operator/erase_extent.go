@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -105,7 +106,7 @@ var beforeAnyLabel = protocol.Moment{Size: 1, Time: 1}
 
 // lookAgain aims the next writes at the values that some labels have at a head of at least some size, which it returns.
 // It reads the record after the values, so an attempt that completed before one of them was saved is in it.
-// It leaves out the labels that this attempt has marked in an earlier log, which need no write.
+// It leaves out the labels that this attempt has already marked, which need no write.
 func (o Operator) lookAgain(ctx context.Context, log *layout.Log, size kt.Size, batch []*erasing, extent Extent) (next []*erasing, _ kt.Size, _ error) {
 	labels := make([][]byte, len(batch))
 	for i, e := range batch {
@@ -115,14 +116,14 @@ func (o Operator) lookAgain(ctx context.Context, log *layout.Log, size kt.Size, 
 	if err != nil {
 		return nil, 0, err
 	}
-	later, err := o.followOwnMarks(ctx, log, labels, found, extent.marks)
+	later, err := o.followOwnMarks(ctx, log, batch, labels, found, extent.marks)
 	if err != nil {
 		return nil, 0, err
 	}
 	for i, e := range batch {
 		switch size = max(size, found[i].View.Size()); {
 		case later[i]:
-			*e.result = protocol.PutResult{Outcome: protocol.Saved, Emptied: beforeAnyLabel}
+			*e.result = protocol.PutResult{Outcome: protocol.Saved, Emptied: cmp.Or(e.result.Emptied, beforeAnyLabel)}
 			continue
 		case !found[i].Absent && kindOf(found[i]) == chain.KindTombstone: // so it gets no further value here
 			e.intent, e.Value = protocol.Erase, nil

@@ -9,6 +9,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -26,9 +27,23 @@ func (s markSeed) opening(label []byte) (opening kt.Opening) {
 	return opening
 }
 
-// followOwnMarks takes some labels' greatest versions in a log. It reports of each whether it came from after the attempt's mark in an earlier log.
-func (o Operator) followOwnMarks(ctx context.Context, log *layout.Log, labels [][]byte, greatest []*kt.Found, seed markSeed) ([]bool, error) {
+// followOwnMarks takes some labels' greatest versions in a log. It reports of each whether it came from after the attempt's mark.
+func (o Operator) followOwnMarks(ctx context.Context, log *layout.Log, batch []*erasing, labels [][]byte, greatest []*kt.Found, seed markSeed) ([]bool, error) {
 	follows := make([]bool, len(labels))
+	// A replica of release 0.7.0 does not know the mark. It may have a mover's copy of it, or the mark of a write whose reply was lost.
+	err := host.Each(o.Host, len(labels), questionsAtOnce, func(i int) (err error) {
+		from := greatest[i].Version
+		if batch[i].result.Outcome != protocol.Present {
+			from = 0
+		}
+		if !greatest[i].Absent && greatest[i].Version > 0 {
+			follows[i], err = o.hasMark(ctx, log, labels[i], greatest[i], from, seed.opening(labels[i]))
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
 	for _, earlier := range o.standing() {
 		if earlier.Name == log.Name {
 			break
@@ -54,26 +69,27 @@ func (o Operator) findOwnMarks(ctx context.Context, earlier *layout.Log, labels 
 	return host.Each(o.Host, len(labels), questionsAtOnce, func(i int) (err error) {
 		last := greatest[i]
 		if !follows[i] && !last.Absent && !copies[i].Absent && (kindOf(last) == chain.KindTombstone || last.Opening == copies[i].Opening) {
-			follows[i], err = o.hasMark(ctx, earlier, labels[i], last, seed.opening(labels[i]))
+			follows[i], err = o.hasMark(ctx, earlier, labels[i], last, last.Version, seed.opening(labels[i]))
 		}
 		return err
 	})
 }
 
-// hasMark goes back from one of a label's versions, and reports whether the first mark of erasure that it meets has some opening.
-func (o Operator) hasMark(ctx context.Context, log *layout.Log, label []byte, found *kt.Found, opening kt.Opening) (_ bool, err error) {
-	for kindOf(found) != chain.KindErased {
-		if found.Version == 0 {
-			return false, nil
+// hasMark takes a label's greatest version. It goes back from some version, and reports whether the first mark of erasure that it meets has some opening.
+func (o Operator) hasMark(ctx context.Context, log *layout.Log, label []byte, found *kt.Found, from kt.Version, opening kt.Opening) (_ bool, err error) {
+	for version := from; ; version-- {
+		if version != found.Version {
+			search := kt.SearchRequest{Label: label, Version: kt.Optional[kt.Version]{Value: version, Set: true}}
+			if found, err = o.verifiedSearch(ctx, log, found.View.Size(), search); api.Is(err, api.Erased) {
+				return false, nil
+			} else if err != nil {
+				return false, err
+			}
 		}
-		before := kt.SearchRequest{Label: label, Version: kt.Optional[kt.Version]{Value: found.Version - 1, Set: true}}
-		if found, err = o.verifiedSearch(ctx, log, found.View.Size(), before); api.Is(err, api.Erased) {
-			return false, nil
-		} else if err != nil {
-			return false, err
+		if isMark := kindOf(found) == chain.KindErased; isMark || version == 0 {
+			return isMark && found.Opening == opening, nil
 		}
 	}
-	return found.Opening == opening, nil
 }
 
 func kindOf(found *kt.Found) chain.Kind {

@@ -23,3 +23,7 @@ A copy with another opening, of a label that has not left, is a stale one from a
 
 **Tests.** `TestAnErasureKeepsAValueThatIsSavedAfterItsMarkAndMoves` has six orders, against replicas of both releases, and all twelve failed before the fix. `TestErasureSeeds` now stalls attempts between the logs.
 Without the search, 3 of its seeds 0 to 3 fail. On real processes we stopped the command after its mark: the value was lost before the fix, and is kept with it.
+
+**Our first fix was partial.** In seed 83000037 a write's reply was lost, the mark moved, and the repeated write destroyed it in the old log. A replica of 0.7.0 does not know the mover's copy.
+The second look now also reads the label's first version in its own log, or goes back from a value that a write has kept. `TestAnErasureKnowsItsMarkAfterALostReply` failed before that.
+By reading, a replica of 0.7.0 can still lose the value if a reply is lost and the owner saves twice before the write is repeated, since that write destroys the mark.

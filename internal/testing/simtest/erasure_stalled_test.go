@@ -52,6 +52,29 @@ func TestAnErasureKeepsAValueThatIsSavedAfterItsMarkAndMoves(t *testing.T) {
 	}
 }
 
+// The reply to the old log's write is lost, and the write is sent again once the steps have been taken.
+func TestAnErasureKnowsItsMarkAfterALostReply(t *testing.T) {
+	for _, story := range []string{"save", "move save", "save move"} {
+		t.Run(story, func(t *testing.T) {
+			r, lost := startRescue(t, 1), false
+			r.set("alice", "personal")
+			steps, o := map[string]func(){"save": func() { r.set("alice", "later") }, "move": func() { r.moveAll("old") }}, r.operator
+			o.Net = ofLastRelease(watched{o.Net, func(node string, puts *protocol.Puts) error {
+				if !lost && puts.Intent == protocol.EraseAgain {
+					lost = true
+					r.need(second(protocol.Put.Call(ctx, r.operator.Net, node, puts, time.Minute)))
+					for step := range strings.FieldsSeq(story) {
+						steps[step]()
+					}
+				}
+				return nil
+			}})
+			r.need(second(request{label: "alice", reference: "ticket"}.attempt(o, r.folder, func() {})))
+			r.expect("alice", "later")
+		})
+	}
+}
+
 // killRepeat makes an attempt that repeats an earlier one, and is killed before it has an outcome. It has no ID if the command refused.
 func (r *rescue) killRepeat(label string) (id string) {
 	ids := func() []string {
