@@ -38,6 +38,13 @@ Seven lookup servers and three cells ran on five cores, each held to a share in 
 The edge's absences and the single hop were built together, since each replaces a part of spilling, so we have no figure for one without the other.
 The tries before the fault are hedges of servers that had used up their share of a period, and so were silent.
 
+An edge from before this change, with the later servers, missed nothing in the same setting, and made 1.07 to 1.11 tries. The machine was about a seventh quicker in that run.
+A killed server cost no lookup with the rest 85% busy, and neither did its restart.
+With one paused and the rest given too little, the worst 5 s missed 44% before and 16% after. The lookups' p99 rose from 1.8 to 3.3 s, since a phone now waits before its repeat, in each log.
+
+**A loading server's budget.** When all seven servers lost their mirrors under 4,000 lookups a second, they loaded in 10.5 and 9.9 s with the usual 16 calls to each voter, and in 7.8 and 7.9 s with two. With no load they took 4 to 6 s.
+About half of the calls were missed meanwhile, either way. We did not limit the rate, since a small cluster's voters can answer all its lookups.
+
 ## What went wrong on the way
 
 - **A server that was two heads behind came back at once.** It was not late, but refused the labels that had just moved, so a lookup met two refusals. Eleven of 30 seeds missed some. An absent server must now also reach the head that the edge had seen.

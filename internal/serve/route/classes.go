@@ -23,7 +23,9 @@ type classes struct {
 	// voters is the budget for all the reads that a lookup server takes to a replica, whatever the cause.
 	// Its calls do not grow with the server, since a replica must have time left to vote.
 	voters readClasses
-	writes rpc.Class
+	// loading takes the place of voters while the server has no head. Its copy comes from the same replicas, and every lookup server may be loading.
+	loading readClasses
+	writes  rpc.Class
 }
 
 // readClasses has a class for each cell.Lane.
@@ -48,34 +50,47 @@ func newClasses(env *role.Env, replicas int) *classes {
 			cell.Owner:      {Calls: 16, Queue: part(128, 64), Wait: 400 * ms},
 			cell.Background: {Calls: 8, Queue: part(256, 8), Wait: 500 * ms},
 		},
+		loading: readClasses{
+			cell.Urgent:     {Calls: 2, Queue: 64, Wait: 100 * ms, Timed: true},
+			cell.Bulk:       {Calls: 1, Queue: 16, Wait: 200 * ms},
+			cell.Owner:      {Calls: 4, Queue: part(128, 64), Wait: 400 * ms},
+			cell.Background: {Calls: 1, Queue: part(256, 8), Wait: 500 * ms},
+		},
 		// An update keeps its place until a head shows it, which takes a period, so a queue would not help.
 		writes: rpc.Class{Calls: part(3*min(max(replicas, 1), 16), 128), RetryAfter: 250 * ms},
 	}
 	for lane, name := range laneNames {
-		peers, voters := &c.peers[lane], &c.voters[lane]
-		peers.RetryAfter, voters.RetryAfter = cell.Lane(lane).RetryAfter(), cell.Lane(lane).RetryAfter()
-		CountVoterReads(env, name, voters)
-		countCalls(env, name, peers, voters)
+		all := []*rpc.Class{&c.peers[lane], &c.voters[lane], &c.loading[lane]}
+		for _, class := range all {
+			class.RetryAfter = cell.Lane(lane).RetryAfter()
+		}
+		CountVoterReads(env, name, all[1:]...)
+		countCalls(env, name, all...)
 	}
-	countCalls(env, "update", &c.writes, new(rpc.Class))
+	countCalls(env, "update", &c.writes)
 	return c
 }
 
-// CountVoterReads adds a class of calls to the metric VoterReads.
-func CountVoterReads(env *role.Env, name string, class *rpc.Class) {
-	count(env, VoterReads, "Calls that this lookup server made to replicas for phones' reads. The classes lookup, sync and record stay near zero while the lookup servers are well.", name, class.Made.Load)
+// CountVoterReads adds some classes of calls to the metric VoterReads, under one name.
+func CountVoterReads(env *role.Env, name string, classes ...*rpc.Class) {
+	count(env, VoterReads, "Calls that this lookup server made to replicas for phones' reads. The classes lookup, sync and record stay near zero while the lookup servers are well.",
+		name, classes, func(c *rpc.Class) uint64 { return c.Made.Load() })
 }
 
-func countCalls(env *role.Env, class string, a, b *rpc.Class) {
-	count(env, "keyferry_calls_refused_total", "Calls for phones that were not made, because too many waited for that peer.", class,
-		func() uint64 { return a.Refused.Load() + b.Refused.Load() })
-	count(env, "keyferry_calls_repeated_total", "Hedges and retries of calls for phones.", class,
-		func() uint64 { return a.Extra.Load() + b.Extra.Load() })
+func countCalls(env *role.Env, name string, classes ...*rpc.Class) {
+	count(env, "keyferry_calls_refused_total", "Calls for phones that were not made, because too many waited for that peer.",
+		name, classes, func(c *rpc.Class) uint64 { return c.Refused.Load() })
+	count(env, "keyferry_calls_repeated_total", "Hedges and retries of calls for phones.", name, classes, func(c *rpc.Class) uint64 { return c.Extra.Load() })
 }
 
-func count(env *role.Env, name, help, class string, load func() uint64) {
-	options := prometheus.CounterOpts{Name: name, Help: help, ConstLabels: prometheus.Labels{"class": class}}
-	promauto.With(env.Metrics).NewCounterFunc(options, func() float64 { return float64(load()) })
+func count(env *role.Env, metric, help, name string, classes []*rpc.Class, load func(*rpc.Class) uint64) {
+	options := prometheus.CounterOpts{Name: metric, Help: help, ConstLabels: prometheus.Labels{"class": name}}
+	promauto.With(env.Metrics).NewCounterFunc(options, func() (sum float64) {
+		for _, c := range classes {
+			sum += float64(load(c))
+		}
+		return sum
+	})
 }
 
 // of returns the class of the calls that are made for a query that reads.

@@ -82,6 +82,9 @@ func (r *Router) choose(it *item, to placing, tried []string) rpc.Share {
 	q := &it.Query
 	servers, cells := r.Holders(q)
 	voters := rpc.Tier{Nodes: cells, Class: r.classes.voters.of(q)}
+	if it.obstacle == headless && r.Follower.Loading() {
+		voters.Class = r.classes.loading.of(q)
+	}
 	switch {
 	case q.Writes():
 		return r.writers.Choose(tried, rpc.Tier{Nodes: cells, Class: &r.classes.writes})

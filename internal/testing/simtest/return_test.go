@@ -94,3 +94,33 @@ func TestAnEdgesLookupsSpareTheVotersWhileNewServersLoad(t *testing.T) {
 		t.Errorf("%d lookups of labels with two new holders made %d calls to voters", len(labels), toVoters)
 	}
 }
+
+// After a power cut every lookup server loads from the voters, whose time the lookups that are passed on would take.
+func TestALoadingServerPassesFewLookupsToTheVoters(t *testing.T) {
+	c := start(t, 1, shape{logs: 1, sequencers: 1, cells: []int{1, 1, 1}, bits: 4})
+	labels, passed, answered := c.accounts(60), 0, 0
+	c.Net.Intercept = func(m sim.Message) bool {
+		if isReadOfAVoter(m) {
+			passed++
+		}
+		return m.Answer || m.From.Role != layout.Lookup || m.Method == protocol.Ask.Name
+	}
+	c.Net.Delay = func(m sim.Message) time.Duration {
+		if m.Answer && m.From.Role == layout.Replica && m.Method == protocol.Ask.Name {
+			return 200 * time.Millisecond
+		}
+		return 0
+	}
+	c.haveLookups(1)
+	c.Sleep(5 * time.Second)
+	for _, label := range labels {
+		c.Operator.Host.Go(func() {
+			if second(c.RoundTrip(ctx, "old-lookup-1", new(plainSearch(label)))) == nil {
+				answered++
+			}
+		})
+	}
+	if c.Sleep(2 * time.Second); answered == 0 || passed > 12 {
+		t.Errorf("%d lookups at once made %d calls to voters, and %d were answered", len(labels), passed, answered)
+	}
+}
