@@ -15,7 +15,7 @@ func (x *request) admitMonitoring(ctx context.Context, open []int) (leave func()
 	case x.question.Here, x.question.At.Size > 0, !slices.ContainsFunc(open, func(i int) bool { return x.items[i].Monitors() }):
 		return func() {}, nil
 	case x.isInArrears(ctx, open):
-		return x.enterInArrears(ctx)
+		return x.gate.Pass(ctx, admission.InArrears)
 	}
 	return x.gate.Pass(ctx, x.round(open))
 }

@@ -55,7 +55,7 @@ type Router struct {
 	shared  sharedAnswers
 	classes *classes
 	gate    *admission.Gate
-	arrears *arrears
+	arrears arrears
 	writers rpc.Peers // an update's wait and its failure say little of how its replica reads
 	links   links
 	self    []string // this server's name
@@ -86,7 +86,6 @@ func New(env *role.Env, o Options) *Router {
 	return &Router{
 		classes: newClasses(env, len(o.Follower.Place().Log.Replicas())),
 		gate:    env.Scheduler.NewGate(),
-		arrears: newArrears(env),
 		writers: env.Peers(),
 		self:    []string{env.Self.Name},
 		links:   linksOf(o.Follower.Place()),

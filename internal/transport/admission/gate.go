@@ -25,6 +25,8 @@ const (
 	firstPlacesPerCore, leastPlacesPerCore, leastPlaces = 16, 4, 8
 	// laterRoundsInARow is how many later rounds pass while a first round waits. A call has one or two.
 	laterRoundsInARow = 3
+	// arrearsPerCore requests of phones in arrears may await their first turn. That is enough that no turn goes unused.
+	arrearsPerCore = 4
 )
 
 // Round says how far a phone's call of Monitor has come.
@@ -34,6 +36,9 @@ type Round int
 const (
 	FirstRound Round = iota
 	LaterRound
+	// InArrears is for a phone that has long been away. Such phones cost the most, and come in crowds. Their requests join
+	// the queue for turns only a few at a time, so that it stays short for the others.
+	InArrears
 	rounds
 )
 
@@ -50,8 +55,11 @@ type Gate struct {
 	taken  int
 	extra  int // of those, all but each token's first
 	lines  [rounds][]*visitor
-	streak int // later rounds that have passed since a first one did
-	tokens map[*Account]*gateUse
+	streak int   // later rounds that have passed since a first one did
+	first  Round // of FirstRound and InArrears, which take turns, the one that is due
+	// entering counts the requests in arrears that have a place, and await their first turn.
+	entering int
+	tokens   map[*Account]*gateUse
 }
 
 // gateUse counts one token's requests at a gate.
@@ -93,11 +101,28 @@ func (g *Gate) Pass(ctx context.Context, round Round) (leave func(), err error) 
 		return nil, g.scheduler.refuse(Monitor, errNoSpare)
 	}
 	began, stop := h.Monotonic(), h.After(longestPlace, func() { g.release(v, longestPlace) })
-	return func() {
+	leave = func() {
 		if stop() {
 			g.release(v, h.Monotonic()-began)
 		}
-	}, nil
+	}
+	if round == InArrears {
+		if err := g.enter(ctx); err != nil {
+			leave()
+			return nil, err
+		}
+	}
+	return leave, nil
+}
+
+// enter waits for the first turn of a request in arrears. Its later turns keep that place in the queue.
+func (g *Gate) enter(ctx context.Context) error {
+	err := g.scheduler.Enter(ctx, Monitor)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.entering--
+	g.admit()
+	return err
 }
 
 // join lets a visitor in, or queues it, or does neither if its line is full. As with memory, a token may take no more of a line than remains free.
@@ -145,7 +170,7 @@ func (g *Gate) withdraw(v *visitor, round Round) bool {
 func (g *Gate) release(v *visitor, took time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if spare := max(1-took.Seconds()/gateTarget.Seconds(), -1); spare < 0 || len(g.lines[FirstRound])+len(g.lines[LaterRound]) > 0 {
+	if spare := max(1-took.Seconds()/gateTarget.Seconds(), -1); spare < 0 || len(g.line(FirstRound))+len(g.line(LaterRound))+len(g.line(InArrears)) > 0 {
 		g.places = max(g.places+gateStep*spare, g.least)
 	}
 	g.taken--
@@ -165,27 +190,45 @@ func (g *Gate) forgetIdle(v *visitor) {
 // admit hands out the free places.
 func (g *Gate) admit() {
 	for g.taken < int(g.places) {
-		due, other := LaterRound, FirstRound
+		due := [...]Round{LaterRound, g.first, g.first.rival()}
 		if g.streak >= laterRoundsInARow {
-			due, other = other, due
+			due = [...]Round{g.first, g.first.rival(), LaterRound}
 		}
-		if !g.admitFrom(due) && !g.admitFrom(other) {
+		if !slices.ContainsFunc(due[:], g.admitFrom) {
 			return
 		}
 	}
 }
 
+func (r Round) rival() Round {
+	if r == FirstRound {
+		return InArrears
+	}
+	return FirstRound
+}
+
+// line returns the visitors of a round that wait only for a place.
+func (g *Gate) line(round Round) []*visitor {
+	if round == InArrears && g.entering >= arrearsPerCore*g.scheduler.cores {
+		return nil
+	}
+	return g.lines[round]
+}
+
 // admitFrom gives a place to the oldest visitor of a line that may have one, and reports whether there was one.
 // Tokens that already have a place get only half of the places between them, since most phones have a token each.
 func (g *Gate) admitFrom(round Round) bool {
-	line, roomy := g.lines[round], g.extra < int(g.places)/2
+	line, roomy := g.line(round), g.extra < int(g.places)/2
 	i := slices.IndexFunc(line, func(v *visitor) bool { return v.use.inside == 0 || roomy })
 	if i < 0 {
 		return false
 	}
 	v := line[i]
-	if g.lines[round], g.streak = slices.Delete(line, i, i+1), g.streak+1; round == FirstRound {
-		g.streak = 0
+	if g.lines[round], g.streak = slices.Delete(line, i, i+1), g.streak+1; round != LaterRound {
+		g.streak, g.first = 0, round.rival()
+	}
+	if round == InArrears {
+		g.entering++
 	}
 	g.taken++
 	g.passed.Add(1)
