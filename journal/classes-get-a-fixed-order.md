@@ -9,7 +9,7 @@ took a fifth of a server from lookups, and peers' bulk reads and the move took m
 
 The tree of queues stays. Three things changed, and [the README](../internal/transport/admission/README.md) has the table.
 
-- All work that can wait hangs under one node, whose share is 9%, less that of any earlier class that waits. That includes what one server's monitoring asks of others and of voters.
+- All work that can wait hangs under one node, whose share is 9.5%, less those of updates and handshakes while they wait. That includes what one server's monitoring asks of others and of voters.
 - A share is a fixed figure, and no longer the sum of two. Ties go by the order.
 - Peers' lookups and loans weigh at least 0.4 against the tokens, and wait for 300 ms at most. A ticket can take its caller's own limit.
 
@@ -41,3 +41,20 @@ With edges at 90% and a lost server's lookups at 20%, 47% of the passed-on searc
 **That a class's usual part is enough for it.** With exactly that, its queue stood all through a flood of lookups, so the part faded, and 14% of the usual updates were refused in half a minute.
 Updates that came ten at a time never had a usual part at all, since 20 ms of queue counted as congestion, and 39% were refused. The share is now a quarter above the usual part,
 and updates are congested only after 250 ms. `TestTheUsualUpdatesKeepUpThroughALongFloodOfLookups` shows it.
+
+**That epochs could come out of the same share.** On 27 machines a lookup server's turns went 60% to lookups, 18% to epochs, 6% to syncs and monitoring, 3% to updates and up to 9% to background work.
+With that mix on a full simulated server, and a share of 9% that waiting epochs reduced, 13% of the usual monitoring was refused. The share is now 9.5%, and epochs leave it alone. The table above is from before both changes.
+Background work does not fit beside them, so a move slows while lookups fill a server.
+
+## The wave
+
+`drill wave --scale 0.0004 --sleepers 8000 --in-flight 3000 --lookups 1500 --cores 1 --replicas 1`, with all processes on four cores of a busy machine. No run missed a lookup.
+The host's speed varied by 40%, so each time has beside it what a sleeper cost the servers. The runs' spread is wider than any difference.
+
+| Programs | Closed in, s (ms for each sleeper) |
+| --- | --- |
+| 0.7.0 | 21.4 (2.81), 19.7 (2.84), 17.6 (2.36) |
+| The fixed order | 24.6 (2.86), 14.8 (2.14) |
+| The same, with phones in arrears as a line at the gate | 13.5 (2.02), 21.3 (2.60) |
+
+That last step removes a queue with its own memory and patience, but no lines.

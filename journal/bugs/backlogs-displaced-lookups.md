@@ -7,8 +7,8 @@
 **Cause.** Every class with a backlog got its least weight on top of its usual part. Lookups from other servers had no usual part, and waited for 500 ms where their callers wait for 400.
 So the caller met silence, took a busy server for dead, and asked the voters too.
 
-**Fix.** [Classes have a fixed order](../classes-get-a-fixed-order.md), and all that can wait shares 9%. Peers' lookups have a fixed weight, and wait for 300 ms.
+**Fix.** [Classes have a fixed order](../classes-get-a-fixed-order.md), and all that can wait shares 9.5%. Peers' lookups have a fixed weight, and wait for 300 ms.
 
-**Cost.** While lookups fill a server, syncs, monitoring and the move together get 9% of it, where they got up to a third.
+**Cost.** While lookups fill a server, syncs, monitoring and the move together get 9.5% of it, where they got up to a third.
 
 **Tests.** `TestBacklogsDisplaceNoLookupOnANearlyFullServer`, `TestALostServersLookupsAreAnsweredOrRefusedInTime`, `TestALostServersLookupsAreNotTakenForAFlood` and `TestNoWorkBeginsForACallerThatHasGone`. Each fails without the fix.

@@ -31,9 +31,9 @@ const (
 var order = [classCount]Class{Epoch, Refill, Top, Update, Handshake, Lookup, Sync, Monitor, Peer, Write, Background}
 
 const (
-	// Work that can wait has what the classes before lookups leave of restShare, and at least leastRest. The usual
+	// Work that can wait has what updates and handshakes leave of restShare, and at least leastRest. The usual
 	// syncs and monitoring fit in it, and no backlog of theirs or of updates takes a tenth of a full server from lookups.
-	restShare, leastRest = 0.09, 0.03
+	restShare, leastRest = 0.095, 0.03
 	// peersShare is the least weight of other servers' lookups against the tokens'. They come all at once when a server
 	// is lost, so they have no usual part, and each has already cost its sender some work.
 	peersShare = 0.4

@@ -37,8 +37,9 @@ type queue struct {
 	spent, clock float64
 	// least is its least weight, or zero for an equal part of siblingWeight.
 	least float64
-	// whole, if set, makes its weight what the waiting siblings with less of a whole leave of this.
+	// whole, if set, makes its weight what those of its rivals that wait leave of this.
 	whole   float64
+	rivals  []*queue
 	isClass bool
 	// usual is the part of its parent's time that it has lately used with no congestion, which is its weight up to most.
 	// So a flood cannot take what others have been using.
@@ -188,11 +189,9 @@ func (q *queue) charge(seconds float64, congested bool) {
 
 func (q *queue) weight() float64 {
 	left := q.whole
-	if left > 0 {
-		for _, sibling := range q.parent.active {
-			if sibling.whole < q.whole {
-				left -= sibling.weight()
-			}
+	for _, rival := range q.rivals {
+		if rival.waiting > 0 {
+			left -= rival.weight()
 		}
 	}
 	usual := q.usual

@@ -71,14 +71,15 @@ func New(h host.Host, cores int, memory int64) *Scheduler {
 	s := &Scheduler{resources: &resources{host: h, cores: max(cores, 1), free: max(cores, 1), hung: map[string]int{}}}
 	s.memory.capacity, s.upkeep = memory, &Account{parent: NewAccount(usualRate, 0)}
 	s.peers = NewAccount(float64(s.cores)/costPerRequest.Seconds(), 0) // whose share is the whole server
-	s.rest = queue{parent: &s.root, least: leastRest, whole: restShare, isClass: true}
-	parent := &s.root
+	s.rest = queue{parent: &s.root, least: leastRest, whole: restShare, rivals: []*queue{&s.queues[Update], &s.queues[Handshake]}, isClass: true}
+	parent, others := &s.root, []*queue{&s.rest}
 	for _, class := range order {
 		s.queues[class] = queue{parent: parent, least: classes[class].share, most: classes[class].most, isClass: true}
 		s.common[class] = queue{parent: &s.queues[class], most: 1}
 		if class == Lookup {
-			s.queues[class].whole, parent = 1, &s.rest
+			s.queues[class].whole, s.queues[class].rivals, parent = 1, slices.Clone(others), &s.rest
 		}
+		others = append(others, &s.queues[class])
 	}
 	s.peers.named[Lookup], s.loans = &queue{parent: &s.queues[Lookup], least: peersShare, most: 1}, s.peers.Named("")
 	return s

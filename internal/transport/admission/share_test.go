@@ -106,3 +106,19 @@ func TestALandmarkFindsRoomWhileClosingsAreRefused(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// These are the parts of a lookup server's turns in a move on 27 machines. Its lookups now need more than is left.
+func TestTheUsualSyncsAndMonitoringKeepUpBesideEpochsOnAFullServer(t *testing.T) {
+	const d, cost, capacity = 20 * time.Second, time.Millisecond, 1000
+	c := newCore(t)
+	var syncs, monitoring, updates outcome
+	c.besideDearLookups(t, d,
+		c.offer(1, d, new(outcome), func() error { return c.Apply(capacity*18/100, 1, func(int) error { c.compute(cost); return nil }) }),
+		c.offer(capacity*27/1000, d, &updates, c.inTurn(admission.Update, cost)),
+		c.offer(capacity*27/1000, d, &syncs, c.inTurn(admission.Sync, cost)),
+		c.offer(capacity*33/1000, d, &monitoring, c.inTurn(admission.Monitor, cost)),
+		c.offer(capacity*93/1000, d, new(outcome), c.inTurn(admission.Background, cost)))
+	if syncs.refused+monitoring.refused+updates.refused > 0 {
+		t.Errorf("syncs came to %+v, monitoring to %+v, and updates to %+v", syncs, monitoring, updates)
+	}
+}
