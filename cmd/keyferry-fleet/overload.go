@@ -76,7 +76,7 @@ func fitOverload(f *drillFlags, o *overload.Options) {
 // limitDefaults make the cluster of deploy/fleet/quarter.toml, with a twentieth of its accounts, load and pace.
 var limitDefaults = map[string]string{
 	"triggers": strings.Join(overload.LimitTriggers(), ","), "length": "30s", "patience": "60s", "calm": "15s",
-	"scale": "0.0125", "lookup-servers": "7", "replicas": "1", "partition-bits": "6", "idle-lease": "6s",
+	"scale": "0.0125", "lookup-servers": "7", "replicas": "1", "partition-bits": "6", "idle-lease": "30s",
 	"edges": "16", "shared-budget": "false", "move-rate": "300", "history-share": "0.02", "check-share": "0.02",
 }
 

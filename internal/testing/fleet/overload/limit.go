@@ -38,6 +38,10 @@ func (t *trial) playAtLimit(ctx context.Context) (err error) {
 	if err := t.startMove(ctx); err != nil {
 		return err
 	}
+	// The hurry ends a percent further on, and the move then stands still until the leases have been renewed.
+	if err := t.awaitSwept(ctx, hurriedPart+0.0101); err != nil {
+		return err
+	}
 	defer func() { err = errors.Join(err, t.machines.lift()) }() // for the final check
 	for _, name := range t.Triggers {
 		// Each strike starts afresh, so a backlog of the last one goes at full speed.
@@ -158,7 +162,7 @@ func (s *strike) find(row *measure.Strike, watched int) *findings {
 	gaps := map[int]bool{}
 	for _, miss := range s.takeMisses() {
 		switch second := s.second(miss.Scheduled); {
-		case second < began || second >= watched:
+		case miss.Ended.Before(s.began) || second >= watched:
 		case miss.Kind == measure.Lookup:
 			row.BystanderCauses[map[bool]string{true: "in it: ", false: "after: "}[second < ended]+miss.Missed]++
 			row.Recovery = max(row.Recovery, float64(second+1-ended))

@@ -35,9 +35,10 @@ func (f *findings) ofOneServer() []string {
 }
 
 func (f *findings) ofZone() []string {
-	const margin, longestGap = 0.05, 5
+	// The base load is meant to take this part of the capacity. The kernel's figure is higher, since it counts wake-ups that a queue saves.
+	const basePart, margin, longestGap = 2.0 / 3, 0.05, 5
 	var r rules
-	lacking := max(1-(1-f.lostPart)/f.Limit.Calm.Busy, 0)
+	lacking := max(1-(1-f.lostPart)/basePart, 0)
 	r.require(f.Limit.WorstShare <= lacking+margin, "the other servers lacked only %.0f%% of the capacity", 100*lacking)
 	r.require(f.Limit.UpdateGap <= longestGap, "updates were missed in %d seconds", f.Limit.UpdateGap)
 	return r

@@ -17,8 +17,9 @@ import (
 	"keyferry.example/keyferry/internal/testing/fleet/site"
 )
 
-// With these shares the base load leaves about a third of the lookup servers' time idle, and the voters nearly full.
-const LimitShare, LimitVoterShare = 0.2, 0.14
+// With these shares the base load was about two thirds of what release 0.7.0's lookup servers carried, and its voters were nearly full.
+// See journal/the-drill-at-the-limit.md.
+const LimitShare, LimitVoterShare = 0.14, 0.14
 
 // limitPeriod is short, since a node that has used its share stands still for the rest of a period.
 const limitPeriod = 10 * time.Millisecond

@@ -42,11 +42,11 @@ func TestEachLimitOfAStrikeFailsItAlone(t *testing.T) {
 		within change
 		beyond []change
 	}{
-		"cut-zone": { // a quarter of the servers' time is lost, and a sixth was idle
+		"cut-zone": { // two fifths of the servers' time is lost, and a third was idle
 			func(f *findings) {
-				f.lostPart, f.Limit.Calm.Busy, f.Limit.WorstShare, f.Limit.UpdateGap = 0.25, 5.0/6, 0.149, 5
+				f.lostPart, f.Limit.WorstShare, f.Limit.UpdateGap = 0.4, 0.149, 5
 			},
-			[]change{func(f *findings) { f.Limit.WorstShare = 0.151 }, func(f *findings) { f.Limit.Calm.Busy = 0.5 }, func(f *findings) { f.Limit.UpdateGap = 6 }},
+			[]change{func(f *findings) { f.Limit.WorstShare = 0.151 }, func(f *findings) { f.lostPart = 0.3 }, func(f *findings) { f.Limit.UpdateGap = 6 }},
 		},
 		"backlog": {func(*findings) {}, []change{
 			func(f *findings) { f.BystandersMissed = 1 }, func(f *findings) { f.Surge.MonitorsMissed = 1 }, func(f *findings) { f.After.MonitorsMissed = 1 },

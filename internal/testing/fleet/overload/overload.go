@@ -107,13 +107,19 @@ func (t *trial) startMove(ctx context.Context) error {
 	if err := t.MoveAt(ctx, operator.Pace{Rate: hurriedRate(), Percent: 100*hurriedPart + 1}); err != nil {
 		return err
 	}
-	err := t.Watch.Until(ctx, t.StallLimit, func(now *protocol.ReplicaState) bool {
-		return float64(now.Marks.Swept) >= hurriedPart*float64(epoch.EndRank)
-	})
+	if err := t.awaitSwept(ctx, hurriedPart); err != nil {
+		return err
+	}
+	return t.StartMove(ctx)
+}
+
+// awaitSwept waits until a part of the labels has moved.
+func (t *trial) awaitSwept(ctx context.Context, part float64) error {
+	err := t.Watch.Until(ctx, t.StallLimit, func(now *protocol.ReplicaState) bool { return float64(now.Marks.Swept) >= part*float64(epoch.EndRank) })
 	if err != nil {
 		return fmt.Errorf("waiting for the first labels to move: %w", err)
 	}
-	return t.StartMove(ctx)
+	return nil
 }
 
 // seal hurries through what is left of the move.
