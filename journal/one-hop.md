@@ -50,6 +50,7 @@ About half of the calls were missed meanwhile, either way. We did not limit the 
 - **A server that was two heads behind came back at once.** It was not late, but refused the labels that had just moved, so a lookup met two refusals. Eleven of 30 seeds missed some. An absent server must now also reach the head that the edge had seen.
 - **A dead server among busy ones kept its lookups.** Its calls were all overtaken after about the usual wait, so its mean looked usual. Calls that were given up now count as silence wherever a peer is chosen.
 - **New servers are named long before they hold anything.** A stand-in would have borrowed all their labels from the voters. It now passes a lookup on while a former holder still serves the partition.
+- **Servers knew their peers' health only from the lookups that they passed on.** With none, a stand-in spent both of monitoring's attempts on the dead holders, in 3 of 150 seeds. It now has a third, which reaches a voter.
 
 ## Open
 

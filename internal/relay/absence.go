@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"encoding/binary"
 	"encoding/json"
 	"slices"
 	"sync"
@@ -75,15 +74,15 @@ func (l *log) passedOver(hash *epoch.LabelHash, holders []string) (urls []string
 		return nil
 	}
 	now, t := l.Host.Uptime(), l.table.Load()
-	lot := time.Duration(uint8(l.turn.Load()))
+	lot := uint8(l.turn.Load())
 	if hash != nil {
-		lot = time.Duration(uint8(binary.BigEndian.Uint32(hash[12:])))
+		lot = hash[15]
 	}
 	var returning []string
 	for _, a := range all {
 		if a.whole == 0 {
 			urls = append(urls, a.url)
-		} else if now < a.back+(a.whole-a.back)*lot/256 {
+		} else if now < a.back+(a.whole-a.back)*time.Duration(lot)/256 {
 			returning = append(returning, a.url)
 		}
 	}

@@ -57,7 +57,7 @@ type progress struct {
 // attempt is one request to one address. The mailbox guards its counts.
 type attempt struct {
 	url  string
-	sent time.Duration // an uptime
+	sent time.Duration      // an uptime
 	drop context.CancelFunc // nil if it may not be dropped
 
 	steps  int

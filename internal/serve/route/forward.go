@@ -17,7 +17,7 @@ import (
 var (
 	lonePatience    = rpc.Patience{400 * time.Millisecond, 400 * time.Millisecond, time.Second}
 	syncPatience    = rpc.Patience{600 * time.Millisecond, 2 * time.Second, 4 * time.Second}
-	monitorPatience = rpc.Patience{2 * time.Second, 4 * time.Second}
+	monitorPatience = rpc.Patience{2 * time.Second, 4 * time.Second, 4 * time.Second} // a stand-in may have to find out that both holders are down
 	// An update gets one attempt, which outlasts an election. See forwardUpdate.
 	updatePatience = rpc.Patience{protocol.WriteLimit + time.Second}
 )
