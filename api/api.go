@@ -74,8 +74,7 @@ type Request struct {
 	// Attempt counts an edge's calls for one request, from 1. It is zero if the caller does not say.
 	Attempt uint8
 	// Direct says that the caller knows the label's holders, and will itself ask another server. A lookup server then answers
-	// a search for a greatest version, with a borrowed record if need be, or refuses it. A lookup cell's replica borrows too,
-	// and passes the search on only if that fails. Only a pipeline carries these three.
+	// a search for a greatest version, with a borrowed record if need be, or refuses it. Only a pipeline carries these three.
 	Direct bool
 	// Room, if set, is memory that a Transport may overwrite, and use for the reply's Body. Only one call at a time may have it.
 	Room []byte

@@ -186,11 +186,7 @@ func (c *call) choose(_ []int, tried []string) []rpc.Share {
 	tiers := c.tiers(c.hash, c.held, c.popular, places, &c.room.tiers)
 	passed := c.passedOver(c.hash, tiers[0].Nodes)
 	if c.class == lookupClass && c.hash != nil && len(tried) == 0 {
-		stretch := c.spread(c.hash, c.popular)
-		if stretch == nil {
-			stretch = c.standIn(c.hash, c.popular, tiers[0].Nodes, passed)
-		}
-		if stretch != nil {
+		if stretch := c.spread(c.hash, c.popular); stretch != nil {
 			tiers = slices.Insert(tiers, 0, rpc.Tier{Nodes: stretch, Class: places})
 		}
 	}
@@ -212,7 +208,7 @@ func (c *call) send(ctx context.Context, s *rpc.Share, limit time.Duration) erro
 	}
 	request := &a.request
 	sent := c.Host.Uptime()
-	request.Attempt, request.Direct = uint8(number), c.class == lookupClass && c.isDirect(c.hash, s.Node)
+	request.Attempt, request.Direct = uint8(number), c.class == lookupClass && c.table.Load().mirrors && !c.absences.has(s.Node)
 	if c.isHedged() {
 		request.Within = max(min(cmp.Or(request.Within, lookupLife), lookupLife)-(sent-c.began), leastLife)
 	}

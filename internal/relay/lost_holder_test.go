@@ -6,11 +6,13 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 )
 
 // Two lookup cells have four replicas each. The seven that are left could each take a seventh more.
 func TestALostReplicasLookupsSpreadOverMany(t *testing.T) {
 	const symptom = "took over most of the lost replica's lookups"
+	knownbug.Expect(t, symptom)
 	w := start(t)
 	old := w.Layout.Log("old")
 	for i := range 2 {

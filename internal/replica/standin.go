@@ -17,7 +17,6 @@ import (
 
 // One label may have more lookups than all its holders can answer. Any replica of a lookup cell has the top and can cache the
 // label's trails, so it lacks only the record. It borrows that, once at each head, for a label that it is asked about again and again.
-// It also does so when an edge has chosen it to stand in for a lost holder.
 
 // ladderCall asks a replica for one label's ladder. Release 0.6.1 does not know it.
 var ladderCall = rpc.Method[paged.BorrowRequest, ladder]{Name: "borrow-ladder", Callers: []layout.Role{layout.Replica}}
@@ -43,7 +42,7 @@ func (h *holdings) lenders(hash epoch.LabelHash) []string {
 // borrowsFor implements route.Options.BorrowsFor. A sealed log lends no value.
 func (h *holdings) borrowsFor(v *follow.View, q *query.Query) bool {
 	return h.cell.Place().Own().Lookups && h.cell.TopSize() > 0 && !v.Head.Final &&
-		(q.Direct || h.standIn.recent.Repeats(&q.Hash, 1)) && h.standIn.HasLender(q.Hash)
+		h.standIn.recent.Repeats(&q.Hash, 1) && h.standIn.HasLender(q.Hash)
 }
 
 // borrowLadder returns the ladder of a query's label at a size that v has reached. It ends the query's turn if it must wait.
