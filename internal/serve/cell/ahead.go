@@ -7,7 +7,6 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/serve/top"
 	"keyferry.example/keyferry/internal/serve/trail"
 	"keyferry.example/keyferry/kt"
 )
@@ -58,25 +57,34 @@ func (q *aheadQueue) take() (due []trail.Want) {
 // its ladder, so the trail of the write's first leaf says whether it is.
 func (c *Cell) Expect(e *epoch.Epoch) {
 	t := c.trails
-	if t == nil || t.Stats().Trails == 0 && !t.fills() {
+	if t == nil || t.Stats().Trails == 0 && t.choices() == 0 {
 		return
 	}
 	var wants []trail.Want
-	fills := t.fills()
+	choices := t.choices()
 	for i := range e.Slices {
 		for j := range e.Slices[i].Writes {
 			w := &e.Slices[i].Writes[j]
-			if len(w.Leaves) == 0 || !t.InDemand(&w.Leaves[0].Key) && (!fills || !t.own.Has(&w.Hash)) {
+			if len(w.Leaves) == 0 {
+				continue
+			}
+			choice := 0
+			if choices > 0 {
+				choice = t.own.Choice(&w.Hash)
+			}
+			if (choice == 0 || choice > choices) && !t.InDemand(&w.Leaves[0].Key) {
 				continue
 			}
 			var room [64]kt.Version
 			ladder := kt.AppendLadder(room[:0], w.First+kt.Version(len(w.Leaves)-1))
 			for k := range w.Steps {
-				switch step := &w.Steps[k]; {
-				case step.Version == 0: // which searches read before it exists too
-					wants = append(wants, trail.Want{Start: top.Start(&step.Key), Added: e.Position})
-				case slices.Contains(ladder, step.Version):
-					wants = append(wants, trail.WantFrom(&step.Key, e.Position))
+				step := &w.Steps[k]
+				want := trail.WantFrom(&step.Key, e.Position)
+				if step.Version == 0 { // which searches read before it exists too
+					want.From, want.Added = 0, e.Position
+				}
+				if want.Spare = choice == 2; step.Version == 0 || slices.Contains(ladder, step.Version) {
+					wants = append(wants, want)
 				}
 			}
 		}
@@ -109,8 +117,13 @@ func (r *Reader) fetchWanted(wants []trail.Want) error {
 		return nil
 	}
 	err := r.fetch(r.cell.Place().Log.PartitionBits)
-	if r.putSearches(now, now.view.Depth(), t.fills(), r.cell.pause); err != nil {
+	if r.putSearches(now, now.view.Depth(), t.choices() > 0, r.cell.pause); err != nil {
 		return err
+	}
+	for i := range wants {
+		if wants[i].Spare {
+			t.Demote(wants[i].Start)
+		}
 	}
 	t.fetchedAhead.Add(float64(len(r.searches)))
 	return nil

@@ -21,18 +21,19 @@ import (
 // trails is a server's cache of trails, and what keeps it fresh.
 type trails struct {
 	*trail.Cache
-	budget  int64 // of the top and the trails together
-	beside  func(*top.View) int64
-	window  time.Duration
-	ready   func() bool // the server can answer
-	latest  atomic.Pointer[followed]
-	work    trail.Workspace // for the task that follows the top
-	ahead   aheadQueue
-	warmth  warmth
-	own     OwnLabels           // nil unless FillTrails was called
-	filling atomic.Bool         // the first fill has not ended
-	rebuilt atomic.Bool         // since the last fill began, the top has passed entries with which no trail was patched
-	waiting [lanes]atomic.Int64 // proofs that are fetching trails
+	budget    int64 // of the top and the trails together
+	beside    func(*top.View) int64
+	window    time.Duration
+	ready     func() bool // the server can answer
+	latest    atomic.Pointer[followed]
+	work      trail.Workspace // for the task that follows the top
+	ahead     aheadQueue
+	warmth    warmth
+	own       OwnLabels           // nil unless FillTrails was called
+	filling   atomic.Bool         // the first fill has not ended
+	rebuilt   atomic.Bool         // since the last fill began, the top has passed entries with which no trail was patched
+	ownTrails atomic.Int64        // the latest result of own.Trails
+	waiting   [lanes]atomic.Int64 // proofs that are fetching trails
 
 	// These count proofs: those that the cache answered, those that fetched some trail, and those that had no top.
 	cached, fetched, gathered prometheus.Counter

@@ -12,14 +12,15 @@ const Runs = 64
 
 // AppendPreferred appends a label's holders in the order in which to ask them. Every edge and replica that lists them as the
 // layout does prefers the same one, so the holders' caches have different labels. The labels of a holder that fails
-// are divided among all the others. A caller that gives a shift prefers a later holder, which spreads a popular label.
+// are divided among all the others, a run at a time, so that those can find theirs without reading the rest.
+// A caller that gives a shift prefers a later holder, which spreads a popular label.
 func AppendPreferred(to, holders []string, bits epoch.Bits, hash *epoch.LabelHash, shift uint32) []string {
 	n := uint32(len(holders))
 	if n < 2 {
 		return append(to, holders...)
 	}
 	run := uint32(bits.OfLabel(*hash))*Runs + uint32(bits.Rank(*hash)/(epoch.EndRank/Runs))
-	first, second := (run+shift)%n, binary.BigEndian.Uint32(hash[8:])%(n-1)
+	first, second := (run+shift)%n, run/n%(n-1)
 	to = append(to, holders[first])
 	for i := range n - 1 {
 		to = append(to, holders[(first+1+(second+i)%(n-1))%n])

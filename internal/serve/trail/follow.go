@@ -64,7 +64,7 @@ func (c *Cache) followShard(w *Workspace, s *shard, first, last uint64, e *Epoch
 		}
 		if t.idle == mostIdle || !w.makePatch(t.start, end.length(), e, changes) {
 			if lost++; t.flags&wanted != 0 && t.idle < mostIdle {
-				wants = append(wants, Want{t.start, e.Entry, never})
+				wants = append(wants, Want{Start: t.start, From: e.Entry, Added: never})
 			}
 			t.flags = t.flags&^wanted | outdated
 			continue

@@ -118,10 +118,14 @@ type Want struct {
 	Start uint64
 	// From is the first entry at which the key is read, and Added the first that is known to have it.
 	From, Added kt.Position
+	// Spare says that the trail is of use only if another server fails.
+	Spare bool
 }
 
 // WantFrom names the trail of a key that no search reads before an entry.
-func WantFrom(key *kt.SearchKey, entry kt.Position) Want { return Want{top.Start(key), entry, never} }
+func WantFrom(key *kt.SearchKey, entry kt.Position) Want {
+	return Want{Start: top.Start(key), From: entry, Added: never}
+}
 
 // Latest returns the last entry that a want names.
 func (w *Want) Latest() kt.Position {
@@ -165,6 +169,16 @@ func (c *Cache) IsCurrent(w Want) bool {
 	return found && s.slots[i].flags&outdated == 0
 }
 
+// Demote has a trail evicted before the others, unless it has been read.
+func (c *Cache) Demote(start uint64) {
+	s := c.shardOf(start)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if i, found := c.find(s, start); found && s.slots[i].flags&uses == 1 {
+		s.slots[i].flags--
+	}
+}
+
 // Hottest lists up to a number of the trails that have been read again since they were fetched, those that were read most first.
 // It calls pause between small pieces of work.
 func (c *Cache) Hottest(most int, pause func()) (wants []Want) {
@@ -174,7 +188,7 @@ func (c *Cache) Hottest(most int, pause func()) (wants []Want) {
 			s.mu.Lock()
 			for j := range s.slots {
 				if t := &s.slots[j]; t.flags&uses == rank {
-					wants = append(wants, Want{t.start, state(s.record(t)).entry(), addedAt(s.record(t))})
+					wants = append(wants, Want{Start: t.start, From: state(s.record(t)).entry(), Added: addedAt(s.record(t))})
 				}
 			}
 			s.mu.Unlock()

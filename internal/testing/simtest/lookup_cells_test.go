@@ -277,6 +277,11 @@ func TestLateVotersDelayNoLookupCell(t *testing.T) {
 
 // missesAtFirstHolders looks up each label once where an edge would, and returns how many of those proofs needed a keeper.
 func (c *cluster) missesAtFirstHolders(name string, labels []string) int {
+	return c.missesAtHolders(name, labels, 0)
+}
+
+// missesAtHolders is missesAtFirstHolders for an edge that passes over some of each label's holders.
+func (c *cluster) missesAtHolders(name string, labels []string, passed int) int {
 	count := func() int {
 		return c.count(name, cell.TrailProofs, "fetched") + c.count(name, cell.TrailProofs, "gathered")
 	}
@@ -284,7 +289,7 @@ func (c *cluster) missesAtFirstHolders(name string, labels []string) int {
 	for _, label := range labels {
 		hash := new(epoch.PlacementKey(secret[:])).Hash([]byte(label))
 		holders := layout.Names(log.EntranceHolders()[log.PartitionBits.OfLabel(hash)])
-		c.must(second(c.RoundTrip(ctx, route.AppendPreferred(nil, holders, log.PartitionBits, &hash, 0)[0], new(plainSearch(label)))))
+		c.must(second(c.RoundTrip(ctx, route.AppendPreferred(nil, holders, log.PartitionBits, &hash, 0)[passed], new(plainSearch(label)))))
 	}
 	return count() - before
 }
