@@ -40,7 +40,7 @@ const (
 // clearing is what a leader has heard from the leaseholders and from the other sequencers.
 type clearing struct {
 	mu              sync.Mutex
-	acks            map[string]ack            // by server
+	acks            map[string]serverAcks     // by server
 	voterAcks       map[incarnation.ID]uint64 // the serial number of voters that each voting process has acknowledged
 	outlasted       map[string]epoch.Rank     // by sequencer, this one included
 	outlastedVoters map[string]uint64         // likewise
@@ -53,26 +53,9 @@ type clearing struct {
 	unhindered time.Duration // at which the fence last had no lease to wait out again
 }
 
-// ack is the most that any process of a server has acknowledged. A later process gets no lease that goes back on it.
-type ack struct {
-	horizon epoch.Rank
-	voters  uint64
-}
-
 func (c *clearing) begin(uptime time.Duration) {
-	c.acks, c.voterAcks, c.advanced, c.unhindered = map[string]ack{}, map[incarnation.ID]uint64{}, uptime, uptime
+	c.acks, c.voterAcks, c.advanced, c.unhindered = map[string]serverAcks{}, map[incarnation.ID]uint64{}, uptime, uptime
 	c.outlasted, c.outlastedVoters = map[string]epoch.Rank{}, map[string]uint64{}
-}
-
-func (c *clearing) hear(leaseholders []protocol.Leaseholder) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, l := range leaseholders {
-		if before := c.acks[l.Name]; l.Name != "" {
-			c.acks[l.Name] = ack{max(before.horizon, l.Horizon), max(before.voters, l.Voters)}
-			c.voterAcks[l.Incarnation] = max(c.voterAcks[l.Incarnation], l.Voters)
-		}
-	}
 }
 
 // count returns the rank that every leaseholder has acknowledged, and those who keep that from passing the committed one.

@@ -74,6 +74,7 @@ func (s *sequencer) lead(ctx context.Context, reign *consensus.Reign[state.Outco
 	s.leading.Store(l)
 	defer s.leading.Store(nil)
 	s.env.Host.Go(func() { l.keepClearing(ctx) })
+	s.env.Host.Go(func() { l.keepCheckingAcks(ctx) })
 	s.inheritTime(ctx)
 	for ctx.Err() == nil {
 		if err := l.step(ctx); err != nil {

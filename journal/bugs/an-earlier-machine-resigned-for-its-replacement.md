@@ -21,7 +21,7 @@ The one that takes over can then release the name, but only from the listed addr
 | Release the name for whichever process is at the address | A leader with old files would find the earlier machine there, and release a replacement that it protects today. |
 | Dial before a process takes an enrolment, and count only its acknowledgements | It would close the gap below. But a server that the leader cannot dial would then stop every move after one crash. |
 
-**What is left.** While an earlier machine runs, it acknowledges for its replacement, as a replacement does for it. `TestAnEarlierMachineThatRunsLetsNoMovePassItsReplacement` is expected to fail.
+**What is left.** An earlier machine that ran still [acknowledged for its replacement](an-earlier-machine-acknowledged-for-its-replacement.md), until a later fix.
 A removed name has no address, so any process that is enrolled under it can release it. A takeover rests on the leader's memory, so it needs a renewal before the leader changes.
 
 **Tests.** `TestAnEarlierMachineThatIsStoppedDoesNotReleaseItsReplacement` and `TestASupersededFollowerLetsItsReplacementResign` failed before.

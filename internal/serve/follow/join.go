@@ -36,6 +36,8 @@ func (f *Follower) joinAndWatch(ctx context.Context) error {
 		if f.isVoter() {
 			if err := f.tryJoin(ctx); err == nil {
 				f.changed.Fire()
+			} else if errors.Is(f.roster.Err(), incarnation.ErrSuperseded) {
+				return incarnation.ErrSuperseded
 			} else if wait = pause; attempt%attemptsPerWarning == 0 { // it goes on, since a full disk may be freed by a re-cut
 				f.env.Logger.Warn("this replica has no vote, since it cannot join", "cause", err)
 			}

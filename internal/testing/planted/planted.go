@@ -51,6 +51,9 @@ var Clearing = []Bug{
 	{"missing-acknowledgement", []Edit{
 		{"internal/sequencer/clearing.go", "if cleared = min(cleared, acknowledged); ", "if "},
 	}},
+	{"unchecked-acknowledgement", []Edit{
+		{"internal/sequencer/acks.go", "if l.Sender == server.found ||", "if true ||"},
+	}},
 	{"ignored-horizon", []Edit{
 		{"internal/serve/lease/decide.go", "rank >= s.lease.horizon && ", ""},
 	}},

@@ -2,6 +2,7 @@ package simtest
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/incarnation"
+	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
 func TestAReplicaWithNoVoteStopsOnceItIsReplacedElsewhere(t *testing.T) {
@@ -43,6 +45,38 @@ func TestAReplicaWithNoVoteStopsOnceItIsReplacedElsewhere(t *testing.T) {
 				t.Errorf("the earlier process ended with %v", ended)
 			}
 		})
+	}
+}
+
+func TestAReplacedVoterOrSequencerThatBootsStops(t *testing.T) {
+	for _, name := range []string{"old-c-1", "old-seq-1"} {
+		for where, moves := range map[string]bool{"at another address": true, "under its host name": false} {
+			t.Run(name+" "+where, func(t *testing.T) {
+				c := start(t, 1, shape{logs: 1, sequencers: 3, cells: []int{1, 1, 1}, bits: 1})
+				c.accounts(3)
+				dead := c.Machine(name)
+				dead.PowerCut()
+				var replacement *sim.Machine
+				if moves {
+					replacement = c.replaceElsewhere(dead)
+				} else {
+					replacement = c.clone([]*sim.Machine{dead})[0]
+				}
+				replacement.Disk.Wipe()
+				replacement.OnExit = func(err error) { c.fail("the replacement has stopped: %v", err) }
+				replacement.Restart()
+				c.Sleep(15 * time.Second)
+				var ended error
+				dead.OnExit = func(err error) { ended = err }
+				dead.Restart()
+				if c.Sleep(15 * time.Second); !errors.Is(ended, incarnation.ErrSuperseded) {
+					t.Fatalf("the earlier machine ended with %v", ended)
+				}
+				if doubled := status(c, protocol.SequencerStatus, "old-seq-2").Doubled; !slices.Equal(doubled, []string{name}) {
+					t.Errorf("a sequencer names %v as doubled", doubled)
+				}
+			})
+		}
 	}
 }
 

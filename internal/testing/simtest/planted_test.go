@@ -25,12 +25,13 @@ var symptoms = map[string]*regexp.Regexp{
 	"missing-sync":       lostHead,
 	"ignored-lease":      regexp.MustCompile(`P3: .* after a client saw it leave`),
 
-	"missing-acknowledgement": oldValue,
-	"ignored-horizon":         oldValue,
-	"unenrolled-leaseholder":  oldValue,
-	"unrecorded-voters":       oldValue,
-	"outvoted-phone":          oldValue,
-	"forgotten-server":        oldValue,
+	"missing-acknowledgement":   oldValue,
+	"unchecked-acknowledgement": oldValue,
+	"ignored-horizon":           oldValue,
+	"unenrolled-leaseholder":    oldValue,
+	"unrecorded-voters":         oldValue,
+	"outvoted-phone":            oldValue,
+	"forgotten-server":          oldValue,
 
 	"unchanged-value-keeps-no-revision": lateRow,
 	"move-drops-the-revision":           lateRow,
@@ -82,7 +83,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			case lateRow:
 				run = "^TestPublishSeeds$"
 			case oldValue:
-				run = "^Test(ThawedSeeds|ReplacedFrozenSeeds|RemovedAndReseededSeeds|AMoveWaitsFor.*|FormerVoters.*)$"
+				run = "^Test(ThawedSeeds|EarlierMachineSeeds|ReplacedFrozenSeeds|RemovedAndReseededSeeds|AMoveWaitsFor.*|FormerVoters.*)$"
 			case revivedValue:
 				run = "^TestHurriedLabelSeeds$"
 			case mixedVolumes:

@@ -10,7 +10,6 @@ import (
 	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/sim"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
@@ -137,7 +136,7 @@ func TestASupersededFollowerDoesNotReleaseItsReplacement(t *testing.T) {
 
 func (c *cluster) expectAMoveToWaitFor(server string) {
 	c.t.Helper()
-	c.must(c.operator.Start(ctx, "old", operator.Pace{}))
+	c.must(c.operator.Start(ctx, "old", operator.Pace{Percent: 100}))
 	if c.awaitStandstill(); !slices.Equal(c.heldUpBy(), []string{server}) {
 		c.t.Errorf("the move waits for %v, not for %s", c.heldUpBy(), server)
 	}
@@ -159,9 +158,35 @@ func TestAnEarlierMachineThatIsStoppedDoesNotReleaseItsReplacement(t *testing.T)
 }
 
 func TestAnEarlierMachineThatRunsLetsNoMovePassItsReplacement(t *testing.T) {
-	knownbug.Expect(t, "the move waits for [], not for old-d-1")
 	c, _ := bootBesideACutOffReplacement(t)
 	c.expectAMoveToWaitFor("old-d-1")
+}
+
+func TestAnEarlierMachineAcknowledgesForNoReplacement(t *testing.T) {
+	for _, server := range []string{"old-c-1", "old-d-1", "old-lookup-1"} {
+		for stage, elects := range map[string]bool{"under one leader": false, "after an election": true} {
+			t.Run(server+" "+stage, func(t *testing.T) {
+				c := start(t, 1, shape{logs: 2, sequencers: 3, movers: 1, lookups: 1, followers: 1, cells: []int{1, 1, 1}, bits: 2})
+				c.accounts(20)
+				c.must(c.operator.Start(ctx, "old", operator.Pace{Percent: 10}))
+				c.eventually(time.Minute, "the move rests", func() bool { return c.progress().Resting }) // so the leader has found the earlier process
+				earlier := c.Machine(server)
+				replacement := c.replaceElsewhere(earlier)
+				earlier.OnExit = nil
+				earlier.Kill()
+				restartAll([]*sim.Machine{replacement})
+				c.awaitServing()
+				c.Net.Intercept = func(m sim.Message) bool { return m.From != replacement }
+				if earlier.Restart(); elects {
+					restartAll([]*sim.Machine{c.leader("old")})
+					c.Sleep(5 * time.Second)
+				}
+				c.expectAMoveToWaitFor(server)
+				c.Net.Intercept = nil
+				c.eventually(time.Minute, "the move ends", func() bool { return c.progress().Done })
+			})
+		}
+	}
 }
 
 func TestAReplacementResignsOnceItsEarlierMachineHasBeenStopped(t *testing.T) {

@@ -81,6 +81,20 @@ func (r *Roster) Finds(ctx context.Context, n *layout.Node, number uint64) (bool
 	return err == nil && found == process(number), err
 }
 
+// Identify returns the number of the process that answers at a node's address now.
+func (r *Roster) Identify(ctx context.Context, name string) (uint64, error) {
+	found, err := r.identify(ctx, name)
+	if err != nil {
+		return 0, err
+	}
+	return uint64(*found), nil
+}
+
+// identify dials, since an earlier connection may still lead to the machine that the address used to name.
+func (r *Roster) identify(ctx context.Context, name string) (*process, error) {
+	return identify.Call(rpc.Afresh(ctx), r.env.Net, name, &rpc.None{}, callLimit)
+}
+
 // processAt returns the process that answers at a node's address. It does not dial if the expected one was the last to be found there, within some time.
 func (r *Roster) processAt(ctx context.Context, name, address string, expected process, memory time.Duration) (process, error) {
 	r.mu.Lock()
@@ -89,8 +103,7 @@ func (r *Roster) processAt(ctx context.Context, name, address string, expected p
 	if last.address == address && last.process == expected && (memory == host.Forever || r.env.Host.Uptime()-last.uptime < memory) {
 		return expected, nil
 	}
-	// An earlier connection may still lead to the machine that the address used to name.
-	found, err := identify.Call(rpc.Afresh(context.WithoutCancel(ctx)), r.env.Net, name, &rpc.None{}, callLimit)
+	found, err := r.identify(context.WithoutCancel(ctx), name)
 	if identify.Unknown(err) {
 		found, err = new(process), nil
 	}

@@ -46,11 +46,15 @@ func (r *Roster) answer(ctx context.Context, caller layout.Identity, a *announce
 // Announce has the sequencers put the process's ID on disk, and learns the greatest that they have of its node.
 // It reports whether most of them answered.
 func (r *Roster) Announce(ctx context.Context) bool {
+	return r.announce(ctx, errors.Is(r.Err(), ErrSuperseded))
+}
+
+func (r *Roster) announce(ctx context.Context, resigning bool) bool {
 	ctx, finish := context.WithCancel(ctx)
 	defer finish()
 	var answers atomic.Int64
 	sequencers := r.env.Log().Sequencers
-	a := &announcement{r.Stamp().ID, errors.Is(r.Err(), ErrSuperseded)}
+	a := &announcement{r.Stamp().ID, resigning}
 	_ = host.Each(r.env.Host, len(sequencers), len(sequencers), func(i int) error { // answers has the result
 		if sequencers[i].Name == r.env.Self.Name {
 			return nil

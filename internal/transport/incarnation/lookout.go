@@ -12,6 +12,7 @@ import (
 
 // No sequencer tells a follower, a lookup server, or any replica of a sealed log, that it has been replaced. It would run on with its values,
 // where no operator's command finds it. So such a server asks a few replicas which process they reach under its name.
+// A voter or a sequencer is told only once it has joined, so until then it asks the sequencers the same.
 
 // lookoutPause is the time between a server's questions.
 const lookoutPause = 5 * time.Second
@@ -21,7 +22,7 @@ const lookoutPause = 5 * time.Second
 var foundID = ID{Nonce: 1}
 
 // askHolder has a replica say which process it finds at the caller's address in its own files.
-var askHolder = rpc.Method[process, holder]{Name: "address-holder", Callers: []layout.Role{layout.Replica, layout.Lookup}, Foreign: true}
+var askHolder = rpc.Method[process, holder]{Name: "address-holder", Callers: []layout.Role{layout.Sequencer, layout.Replica, layout.Lookup}, Foreign: true}
 
 // holder is the process that answers at a node's listed address.
 type holder struct {
@@ -47,31 +48,60 @@ func (r *Roster) answerHolder(ctx context.Context, caller layout.Identity, askin
 func (r *Roster) Lookout(ctx context.Context, peers func() []string) error {
 	foundBy := map[string]bool{}
 	for {
-		names := peers()
-		holders := r.askHolders(ctx, names)
-		for i, h := range holders {
-			if h != nil && h.Process == r.process {
-				foundBy[names[i]] = true
-			}
-		}
-		own, err := r.listingOf(r.env.Self.Name)
+		replaced := r.look(ctx, peers(), foundBy)
 		if len(foundBy) > 0 {
 			r.Learn(Table{r.env.Self.Name: foundID})
 			_ = r.Sync(ctx) // the next round tries again
 		}
-		// If no peer has found this process, an earlier one may have been found with this disk. A replacement starts with an empty disk.
-		// The disk does not say which peers found it, and one that never did may have an old name server. So most must answer.
-		answers := len(slices.DeleteFunc(slices.Clone(holders), func(h *holder) bool { return h == nil }))
-		onlyEarlier := len(foundBy) == 0 && 2*answers > len(holders) && !r.Stamp().Known[r.env.Self.Name].Legacy()
-		for i, h := range holders {
-			if err == nil && h != nil && h.Process != r.process && h.replaces(own, foundBy[names[i]] || onlyEarlier) {
-				return ErrSuperseded
-			}
+		if replaced {
+			return ErrSuperseded
 		}
 		if err := host.Sleep(ctx, r.env.Host, lookoutPause); err != nil {
 			return err
 		}
 	}
+}
+
+// look reports whether some peer shows that this process has been replaced. It adds to foundBy those that find this process.
+func (r *Roster) look(ctx context.Context, peers []string, foundBy map[string]bool) (replaced bool) {
+	holders := r.askHolders(ctx, peers)
+	for i, h := range holders {
+		if h != nil && h.Process == r.process {
+			foundBy[peers[i]] = true
+		}
+	}
+	own, err := r.listingOf(r.env.Self.Name)
+	// If no peer has found this process, an earlier one may have been found with this disk. A replacement starts with an empty disk.
+	// The disk does not say which peers found it, and one that never did may have an old name server. So most must answer.
+	answers := len(slices.DeleteFunc(slices.Clone(holders), func(h *holder) bool { return h == nil }))
+	onlyEarlier := len(foundBy) == 0 && 2*answers > len(holders) && !r.Stamp().Known[r.env.Self.Name].Legacy()
+	for i, h := range holders {
+		if err == nil && h != nil && h.Process != r.process && h.replaces(own, foundBy[peers[i]] || onlyEarlier) {
+			return true
+		}
+	}
+	return false
+}
+
+// lookWhileUnfound is told of each time that the sequencers do not find this process. Once that has lasted for a lookoutPause,
+// it asks them in the background whether another has its place, and if so has Err say that this one is superseded.
+func (r *Roster) lookWhileUnfound(ctx context.Context) {
+	if !r.looking.CompareAndSwap(false, true) {
+		return
+	}
+	finds := r.finds.Load()
+	r.env.Host.Go(func() {
+		defer r.looking.Store(false)
+		if host.Sleep(ctx, r.env.Host, lookoutPause) != nil || r.finds.Load() != finds {
+			return
+		}
+		peers := slices.DeleteFunc(layout.Names(r.env.Log().Sequencers), func(name string) bool { return name == r.env.Self.Name })
+		if r.look(ctx, peers, map[string]bool{}) && r.finds.Load() == finds {
+			r.announce(ctx, true)
+			r.replaced.Store(true)
+			r.changed.Fire()
+		}
+	})
 }
 
 // askHolders returns each peer's answer, or nil for one that gave none.

@@ -34,6 +34,10 @@ type Roster struct {
 	inquiring    atomic.Bool  // see hasOwnWord
 	ownWordUntil atomic.Int64 // an uptime
 
+	looking  atomic.Bool  // see lookWhileUnfound
+	finds    atomic.Int64 // the times that most sequencers have found this process at its address
+	replaced atomic.Bool  // they have shown another there
+
 	mu     sync.Mutex
 	own    ID
 	joined bool
@@ -84,6 +88,7 @@ func Open(env *role.Env, name string) (*Roster, error) {
 	askAddress.HandleFrom(env.Mux, r.answerAddress)
 	askListing.HandleFrom(env.Mux, r.answerListing)
 	hearSuccessor.HandleFrom(env.Mux, r.answerHearing)
+	r.ServeLookouts(env.Mux)
 	return r, nil
 }
 
@@ -92,8 +97,10 @@ func Open(env *role.Env, name string) (*Roster, error) {
 // Claim fails unless most sequencers reach this process at the node's address.
 func (r *Roster) Claim(ctx context.Context) error {
 	if err := r.checkAddress(ctx); err != nil {
+		r.lookWhileUnfound(ctx)
 		return err
 	}
+	r.finds.Add(1)
 	r.chooseID()
 	return r.Sync(ctx)
 }
@@ -182,7 +189,7 @@ func (r *Roster) progress() (known Table, version, saved uint64) {
 func (r *Roster) Err() error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.joined && r.known.Supersedes(r.env.Self.Name, r.own) {
+	if r.replaced.Load() && !r.joined || r.joined && r.known.Supersedes(r.env.Self.Name, r.own) {
 		return ErrSuperseded
 	}
 	return r.failure
