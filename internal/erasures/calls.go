@@ -14,11 +14,11 @@ var (
 // The calls that a keeper answers. Keepers only pull from each other, and only an operator pushes.
 var (
 	// compareCall tells where the keeper's set differs from the caller's.
-	compareCall = rpc.Method[summary, comparison]{Name: "compare-erasures", Callers: readerRoles, Foreign: true}
+	compareCall = rpc.Method[summary, comparison]{Name: "compare-erasures", Bulk: true, Callers: readerRoles, Foreign: true}
 	// fetchCall returns the first few of some records.
-	fetchCall = rpc.Method[digestList, recordList]{Name: "fetch-erasures", Callers: readerRoles, Foreign: true}
+	fetchCall = rpc.Method[digestList, recordList]{Name: "fetch-erasures", Bulk: true, Callers: readerRoles, Foreign: true}
 	// keepCall succeeds once the keeper has synced some records.
-	keepCall = rpc.Method[recordList, Standing]{Name: "keep-erasures"}
+	keepCall = rpc.Method[recordList, Standing]{Name: "keep-erasures", Bulk: true}
 )
 
 // Code implements wire.Message.

@@ -11,6 +11,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -45,8 +46,18 @@ func (f *ferry) target() string {
 
 func (f *ferry) read(ctx context.Context, source string, scan *protocol.Scan) (*protocol.Page, error) {
 	scan.Publications = true
-	page, err := protocol.Frozen.Call(ctx, f.Net, source, scan, operator.ReadLimit)
-	return page, f.scheduler.judge(source, err)
+	return fetch(ctx, f, protocol.Frozen, source, scan)
+}
+
+// fetch keeps an answer that a full link has made late, but then prefers other replicas, since the link may be this one's.
+func fetch[Q, A any](ctx context.Context, f *ferry, m rpc.Method[Q, A], replica string, q *Q) (*A, error) {
+	late := f.Host.Uptime() + operator.ReadLimit
+	answer, err := m.Call(ctx, f.Net, replica, q, operator.ReadLimit)
+	if err == nil && f.Host.Uptime() > late {
+		_ = f.scheduler.judge(replica, host.ErrTimeout) // which it only hands back
+		return answer, nil
+	}
+	return answer, f.scheduler.judge(replica, err)
 }
 
 // put succeeds only if every item is saved. A late head is no replica's fault, and to suspect one
@@ -121,8 +132,8 @@ func (f *ferry) copy(ctx context.Context, items []protocol.Item) (chain.Tombston
 		leaf := kt.Leaf{Key: result.Leaf.Key, Commitment: kt.Commit(result.Opening, items[i].Label, 0, items[i].Value)}
 		lookups[i] = kt.PrefixLookup{Leaf: leaf, Included: true}
 	}
-	inclusion, err := protocol.Include.Call(ctx, f.Net, target, &keys, operator.ReadLimit)
-	if f.scheduler.judge(target, err) != nil {
+	inclusion, err := fetch(ctx, f, protocol.Include, target, &keys)
+	if err != nil {
 		return chain.Tombstone{}, fmt.Errorf("proving copies: %w", err)
 	}
 	if err := cmp.Or(operator.CheckInclusion(config, inclusion, lookups), f.keys.check(config, items, copies.Each)); err != nil {

@@ -66,8 +66,9 @@ func Draw() int {
 	return int(binary.BigEndian.Uint16(b[:]))
 }
 
-// ToAny makes a call on the first of the nodes that answers.
+// ToAny makes a call on the first of the nodes that answers. The operator's link may be slow, and any answer long.
 func ToAny[Q, A any](ctx context.Context, net rpc.Network, m rpc.Method[Q, A], nodes []string, q *Q, limit time.Duration) (*A, error) {
+	m.Bulk = true
 	return m.CallAny(ctx, net, new(rpc.Rotation), nodes, q, limit)
 }
 

@@ -23,7 +23,7 @@ type Blank = record.Blank
 var ErrBlanks = checked.Damaged("a value is missing, and its erasure too")
 
 // erasedCall returns those of some versions that the replica knows to be erased.
-var erasedCall = rpc.Method[[]Blank, []Blank]{Name: "erased-versions", Callers: replicas}
+var erasedCall = rpc.Method[[]Blank, []Blank]{Name: "erased-versions", Bulk: true, Callers: replicas}
 
 const blanksPerCall = 1 << 10
 

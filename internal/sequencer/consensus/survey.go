@@ -23,7 +23,7 @@ var (
 	survey = rpc.Method[question, position]{Name: "raft-survey", Callers: sequencers}
 	// fetch returns a page of the entries after the given one, under an empty snapshot with that
 	// ID. A peer that lacks that entry answers with its snapshot and the page after it.
-	fetch = rpc.Method[wal.ID, wal.Log]{Name: "raft-fetch", Callers: sequencers}
+	fetch = rpc.Method[wal.ID, wal.Log]{Name: "raft-fetch", Bulk: true, Callers: sequencers}
 )
 
 const pageBytes = 8 << 20

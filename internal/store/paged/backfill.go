@@ -22,7 +22,7 @@ import (
 // Load copies only each label's last version, so that searches start soon. The earlier ones follow while the store runs.
 
 // versionsCall asks a replica or a lookup server for the next page of one partition's earlier versions.
-var versionsCall = rpc.Method[versionsRequest, versionsPage]{Name: "earlier-versions", Callers: []layout.Role{layout.Lookup}}
+var versionsCall = rpc.Method[versionsRequest, versionsPage]{Name: "earlier-versions", Bulk: true, Callers: []layout.Role{layout.Lookup}}
 
 var errNoVersions = api.Errorf(api.Unavailable, "this server does not have those earlier versions yet")
 

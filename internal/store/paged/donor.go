@@ -21,7 +21,7 @@ import (
 var (
 	lookups    = []layout.Role{layout.Lookup}
 	headCall   = rpc.Method[rpc.None, epoch.Head]{Name: "present-head", Callers: lookups}
-	shardsCall = rpc.Method[shardsRequest, shardCopies]{Name: "present-shards", Callers: lookups}
+	shardsCall = rpc.Method[shardsRequest, shardCopies]{Name: "present-shards", Bulk: true, Callers: lookups}
 	// pieceCall fetches part of a shard that is too large for one answer. Its request numbers the piece.
 	pieceCall = rpc.Method[shardsRequest, shardCopies]{Name: "present-piece", Callers: lookups}
 )

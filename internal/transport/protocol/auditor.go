@@ -11,12 +11,12 @@ import (
 var (
 	// AuditorUpdates returns the draft's AuditorUpdate for some entries that follow a size. It waits for
 	// at most PullWait if there is none yet.
-	AuditorUpdates = rpc.Method[kt.Size, Updates]{Name: "auditor-updates", Callers: []layout.Role{layout.Auditor}}
+	AuditorUpdates = rpc.Method[kt.Size, Updates]{Name: "auditor-updates", Bulk: true, Callers: []layout.Role{layout.Auditor}}
 	// ShowAudit gives a replica the auditor's latest head.
 	ShowAudit = rpc.Method[kt.AuditorHead, rpc.None]{Name: "show-audit", Callers: []layout.Role{layout.Auditor}}
 	// AuditorHeads returns, in ascending order, the auditor's heads that a replica holds past a size.
 	// It waits for at most PullWait if there is none yet, and is answered even before the replica serves.
-	AuditorHeads = rpc.Method[kt.Size, Audits]{Name: "auditor-heads", Callers: []layout.Role{layout.Auditor, layout.Replica, layout.Lookup}}
+	AuditorHeads = rpc.Method[kt.Size, Audits]{Name: "auditor-heads", Bulk: true, Callers: []layout.Role{layout.Auditor, layout.Replica, layout.Lookup}}
 )
 
 // Updates is the next part of a log, for its auditor.

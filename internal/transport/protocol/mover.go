@@ -13,9 +13,9 @@ import (
 // Calls that replicas answer for the sake of a move.
 var (
 	// Frozen lists labels of the replica's own partitions that still wait for their tombstones.
-	Frozen = rpc.Method[Scan, Page]{Name: "frozen", Callers: movers}
+	Frozen = rpc.Method[Scan, Page]{Name: "frozen", Bulk: true, Callers: movers}
 	// Include proves where the searches for some keys end in the latest head.
-	Include = rpc.Method[Keys, Inclusion]{Name: "include", Callers: []layout.Role{layout.Mover, layout.Publisher}, Foreign: true}
+	Include = rpc.Method[Keys, Inclusion]{Name: "include", Bulk: true, Callers: []layout.Role{layout.Mover, layout.Publisher}, Foreign: true}
 	// Echo returns what it is sent, which shows a mover that large messages pass both ways. A replica of 0.5.0 lacks it.
 	Echo = rpc.Method[[]byte, []byte]{Name: "echo", Callers: movers, Foreign: true}
 	// Left asks the previous log whether each label has left it, by a tombstone or by the seal.

@@ -13,10 +13,10 @@ import (
 
 // Publish saves an account service's rows. Any replica answers, and passes each row on to the holder of its label.
 // It returns once a signed head shows the outcome of each, or after WriteLimit.
-var Publish = rpc.Method[RowBatch, RowResults]{Name: "publish", Callers: []layout.Role{layout.Replica, layout.Publisher}}
+var Publish = rpc.Method[RowBatch, RowResults]{Name: "publish", Bulk: true, Callers: []layout.Role{layout.Replica, layout.Publisher}}
 
 // Compare says whether each row's value is its label's, at a head that was the latest during the call. It writes nothing.
-var Compare = rpc.Method[RowBatch, RowResults]{Name: "compare", Callers: Publish.Callers}
+var Compare = rpc.Method[RowBatch, RowResults]{Name: "compare", Bulk: true, Callers: Publish.Callers}
 
 // MaxRevision is the greatest revision of a row, which is that of a signed 64-bit integer.
 const MaxRevision = math.MaxInt64

@@ -14,7 +14,7 @@ import (
 // log by the hash of its configuration.
 var (
 	// Upload takes the next part of a roster. Parts are forgotten in a restart.
-	Upload = rpc.Method[RosterPart, rpc.None]{Name: "upload"}
+	Upload = rpc.Method[RosterPart, rpc.None]{Name: "upload", Bulk: true}
 	// Enrol makes a cohort of the parts uploaded. Its roster can never change.
 	Enrol = rpc.Method[Uploaded, Cohort]{Name: "enrol"}
 	// Except lists an exception, in place of any earlier one for the cohort.
@@ -28,7 +28,7 @@ var (
 	// UnbrakedDraft is the name under which releases up to 0.7.0 ask for Draft. It returns only a receipt that is recorded.
 	UnbrakedDraft = rpc.Method[kt.Hash, []byte]{Name: "draft"}
 	// Evidence returns some rows of a cohort's file, and none past its end.
-	Evidence = rpc.Method[Rows, Blob]{Name: "evidence"}
+	Evidence = rpc.Method[Rows, Blob]{Name: "evidence", Bulk: true}
 )
 
 // RegistrarPrefix starts the reserved labels that hold cohorts, rosters and statements. No phone
@@ -39,7 +39,7 @@ const RegistrarPrefix = "\xffkeyferry/registrar/"
 func IsRegistrarLabel(label []byte) bool { return bytes.HasPrefix(label, []byte(RegistrarPrefix)) }
 
 // Leaves is answered by any replica, with the values of some leaves of its log tree, end to end.
-var Leaves = rpc.Method[Span, Blob]{Name: "leaves"}
+var Leaves = rpc.Method[Span, Blob]{Name: "leaves", Bulk: true}
 
 // MaxLeaves bounds the span in one call of Leaves.
 const MaxLeaves = 1 << 16

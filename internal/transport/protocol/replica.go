@@ -21,7 +21,7 @@ var (
 	}
 	// Put makes the operator's writes, and returns once a signed head shows the outcome of each.
 	Put = rpc.Method[Puts, PutResults]{
-		Name: "put", Foreign: true,
+		Name: "put", Bulk: true, Foreign: true,
 		Callers: []layout.Role{layout.Replica, layout.Mover, layout.Registrar},
 	}
 	// ReadRecord returns the record under one reserved label, without its envelope or a proof,

@@ -31,7 +31,7 @@ var ReportFork = rpc.Method[WitnessState, rpc.None]{Name: "report-fork", Callers
 
 // Extend proves that a replica's latest head extends the log of a size. Unlike a phone's proof,
 // it needs no auditor and no lease, so a witness can catch up with a log that is waiting for it.
-var Extend = rpc.Method[kt.Size, Extension]{Name: "extend", Callers: []layout.Role{layout.Witness}}
+var Extend = rpc.Method[kt.Size, Extension]{Name: "extend", Bulk: true, Callers: []layout.Role{layout.Witness}}
 
 // Extension is a head, and its proof from an earlier frontier.
 type Extension struct {

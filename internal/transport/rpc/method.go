@@ -31,6 +31,8 @@ type Method[Q, A any] struct {
 	Foreign bool
 	// Unlisted admits a node that the layout no longer lists. The call must concern nothing but that node.
 	Unlisted bool
+	// Bulk marks a call that carries a page, and that is made again if it fails. Its limit starts again while the link is full.
+	Bulk bool
 }
 
 // None is the request or answer that says nothing.
@@ -47,6 +49,9 @@ func (m Method[Q, A]) Call(ctx context.Context, net Network, node string, q *Q, 
 	}
 	if m.Unlisted { // a server closes the connection of an unlisted node that makes any other call
 		ctx = context.WithValue(ctx, mannerKey{}, Manner{apart: true})
+	}
+	if m.Bulk {
+		ctx = context.WithValue(ctx, bulkKey{}, true)
 	}
 	answer, err := net.Call(ctx, node, m.Name, request, limit)
 	if err != nil {

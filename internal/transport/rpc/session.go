@@ -75,7 +75,7 @@ func (s *session) run() error {
 
 func (s *session) deliver() error {
 	for {
-		f, err := s.receive(s.client.MaxAnswer, s.advance)
+		f, err := s.next()
 		switch {
 		case err != nil:
 			return err
@@ -163,6 +163,11 @@ func (s *session) call(ctx context.Context, w *waiter, request []byte) ([]byte, 
 }
 
 func (s *session) await(ctx context.Context, w *waiter) (frame, error) {
+	var inTransit time.Duration
+	bulk := s.shared && ctx.Value(bulkKey{}) != nil
+	if bulk {
+		inTransit = s.inTransit.read()
+	}
 	for waited, next := time.Duration(0), w.Limit; ; w.timer.Reset(next) {
 		select {
 		case f := <-w.answer:
@@ -171,9 +176,15 @@ func (s *session) await(ctx context.Context, w *waiter) (frame, error) {
 			return frame{}, ctx.Err()
 		case <-w.timer.C:
 		}
+		if waited += next; bulk && waited < longestBulk {
+			before := inTransit
+			if inTransit = s.inTransit.read(); inTransit-before > next/fullShare {
+				next = w.Limit
+				continue
+			}
+		}
 		most, _ := ctx.Value(patienceKey{}).(time.Duration)
-		waited, next = waited+next, w.Limit-s.sinceRead()
-		if waited >= most || next <= 0 {
+		if next = w.Limit - s.sinceRead(); waited >= most || next <= 0 {
 			return frame{}, host.ErrTimeout
 		}
 	}

@@ -56,6 +56,8 @@ type stream struct {
 	// shared says that the stream carries the calls of many methods. It is set before the first call is sent or read.
 	shared   bool
 	arriving []arrival // the reader's
+	// inTransit runs while a shared stream makes a long write, or its session waits for the rest of a frame.
+	inTransit stopwatch
 
 	unsent     atomic.Int64  // bytes that are queued or being written
 	total      *tally        // of this stream and others
@@ -249,6 +251,10 @@ func (s *stream) flush(batch *[]byte) {
 	if s.writeLimit > 0 && time.Until(s.deadline) < s.writeLimit { // moving it for each write would take a timer's lock
 		s.deadline = time.Now().Add(s.writeLimit + s.writeLimit/16)
 		_ = s.conn.SetWriteDeadline(s.deadline) // if this fails, so does the write
+	}
+	if len(*batch) > tlsconn.MaxRecord && s.shared {
+		s.inTransit.start()
+		defer s.inTransit.stop()
 	}
 	if _, err := s.conn.Write(*batch); err != nil {
 		s.close(err)
