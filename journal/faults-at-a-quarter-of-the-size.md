@@ -40,7 +40,7 @@ Two seconds is how long an edge shuns a server whose answer has an old head. So:
 4. The load swung between ever fewer servers, up to 22,000 a second on one. Repeats reached 7,000 a second, and loans from the voters 4,000.
 
 Three lines proved it: a passed-on lookup demanded a head within three of the forwarder's own. We restarted the seven servers with those in the same run.
-That also explains why a restart cost less than a pause, since a new process has no lease, and why the bug hid on one machine, where little is passed on while a server is away.
+That would also explain why a restart cost less than a pause, since a new process has no lease.
 
 **Our wrong guesses** were that the returning server's catching up starved the voters, and that it took its share too soon. The voters' queues grew only two seconds after the swings began.
 It did take 5,000 to 7,700 searches a second at a head over 18 s old, so over 1% of those ten seconds' answers were that old. But the misses came from the others.
