@@ -20,6 +20,8 @@ const (
 	http2Protocol = "h2"
 	// mostStreams is enough for a proxy that carries hundreds of updates, each of which waits for a head, on one connection.
 	mostStreams = 1000
+	// mostRefusals is how many streams beyond the limit may be told that there is no room. Any more are reset.
+	mostRefusals = 256
 	// streamWindow is the least that net/http allows. A connection's window fits several, so one that waits for a core holds up no other.
 	streamWindow = 64 << 10
 	// decodedHeaders is the limit that net/http announces. Nothing that a trimmer passes on makes it end a connection.
@@ -104,6 +106,10 @@ func (g *Gateway) serveStream(w http.ResponseWriter, r *http.Request) {
 	defer g.connections.streams.Add(-1)
 	switch {
 	case !room:
+		if g.connections.taken() > g.connections.limit+mostRefusals {
+			panic(http.ErrAbortHandler) // which resets the stream, and needs no window
+		}
+		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(stalledWrite)) // which HTTP/2 supports
 		g.refuse(c, nil, "", errStreams)
 	case headerLength(r) > maxHeader:
 		g.refuse(c, nil, "", errHeaders)
@@ -118,6 +124,8 @@ func (g *Gateway) serveStream(w http.ResponseWriter, r *http.Request) {
 	w.Header()["Date"] = nil
 	w.WriteHeader(c.Response.StatusCode())
 	_, _ = w.Write(c.Response.Body()) // a caller that has gone needs no answer
+	// net/http would send a short reply after the stream had given up its place, and wait a minute for a caller that does not read.
+	_ = http.NewResponseController(w).Flush()
 }
 
 func headerLength(r *http.Request) int {

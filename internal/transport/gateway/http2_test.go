@@ -190,3 +190,19 @@ func TestARefusedUploadIsReadBeforeItsRefusalIsDelayed(t *testing.T) {
 		t.Errorf("status %d came %v after the body's end", reply.Code, since)
 	}
 }
+
+// The caller needs no token, and gives each reply a window of one byte.
+func TestAStreamKeepsItsPlaceUntilItsReplyIsRead(t *testing.T) {
+	const requests = 100
+	r := newRigOf(t, patient{}, 1, 1<<30, mirror, func(c *Config) { c.HTTP2, c.Certificate = true, nil })
+	dialer := &http.Transport{Protocols: new(http.Protocols), HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: 1}}
+	dialer.Protocols.SetUnencryptedHTTP2(true)
+	conn := must(dialer.NewClientConn(t.Context(), "http", r.address))
+	defer conn.Close()
+	for range requests {
+		defer must(conn.RoundTrip(must(http.NewRequest(http.MethodPost, "http://"+r.address+"/unknown", nil)))).Body.Close()
+	}
+	if counted := r.connections.streams.Load(); counted != requests {
+		t.Errorf("%d of %d unread replies are counted", counted, requests)
+	}
+}
