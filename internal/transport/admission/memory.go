@@ -89,3 +89,13 @@ func (m *memory) fits(class Class, monitors bool, own int64, underWay bool) bool
 	}
 	return (claimed <= class.mostParts()*part || monitors && m.monitoring.Load()+own <= part) && all <= m.capacity
 }
+
+// fitsOutsize reports whether a request that is too large for those rules may stay, having grown by some bytes. It must not be
+// refused for ever, and a server is never quite idle. So a pool that holds little else has room for one, which leaves lookups their part.
+func (m *memory) fitsOutsize(p pool, own, grown int64) bool {
+	part, all := m.capacity/sixteenths, m.total()
+	if own > m.capacity/2 {
+		return all == own && own <= grown
+	}
+	return own > part && m.held[p].Load()-own <= part && all <= m.capacity-lookupPool.kept(part)
+}

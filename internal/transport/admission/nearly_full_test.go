@@ -136,3 +136,18 @@ func TestSlowlyReadSyncsLeaveMemoryForMonitoring(t *testing.T) {
 		t.Errorf("%s: %v", symptom, err)
 	}
 }
+
+// The least replica has 8 MiB for requests, and a page of monitoring with 1 MiB of values takes over 2.
+func TestALargePageFitsBesideASmallServersOtherRequests(t *testing.T) {
+	const page = 2200 << 10
+	s := admission.New(newCore(t).Host, 1, 8<<20)
+	for _, class := range []admission.Class{admission.Lookup, admission.Update, admission.Monitor} {
+		s.Open(class, nil).Force(3 * admission.RequestCost)
+	}
+	if err := s.Open(admission.Monitor, nil).Grow(page); err != nil {
+		t.Errorf("the page got %v", err)
+	}
+	if s.Open(admission.Monitor, nil).Grow(page) == nil {
+		t.Error("a second page was let in beside it")
+	}
+}

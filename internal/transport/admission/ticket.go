@@ -163,7 +163,7 @@ func (t *Ticket) reserve(bytes int, underWay bool) error {
 	if m.fits(t.class, t.monitors, t.account.countedMemory(t.class.pool()), underWay) {
 		return nil
 	}
-	if all := m.total(); all == t.held.Load() && all <= max(m.capacity/2, n) { // a request too large for the rule must not be refused for ever
+	if m.fitsOutsize(t.class.pool(), t.held.Load(), n) {
 		return nil
 	}
 	t.add(-n)
