@@ -29,7 +29,7 @@ type Budget struct {
 	// of the device's own labels, so in a move a call can use up to twice as many.
 	Bytes int64
 	// Progress, if set, is called before each round trip of monitoring, and once at the end. Its calls never
-	// overlap, but may come from any goroutine. It may call the client.
+	// overlap, but may come from any goroutine. It may call the client. If it panics, the call does its work and then fails.
 	Progress func(Progress)
 }
 
@@ -79,7 +79,10 @@ func (c *Client) MonitorWithin(ctx context.Context, budget Budget) (Report, erro
 		}
 	})
 	m.announce(context.WithoutCancel(ctx))
-	return report, worse(err, c.d.flush(context.WithoutCancel(ctx)))
+	err = worse(err, c.d.flush(context.WithoutCancel(ctx)))
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return report, worse(err, m.panicked)
 }
 
 // meter follows one call of MonitorWithin. A nil one stands for any other call, and does nothing.
@@ -93,6 +96,7 @@ type meter struct {
 
 	mu              sync.Mutex
 	progress        Progress
+	panicked        error // Progress has
 	paused          bool
 	advanced        bool         // this call has checked some contact
 	rechecked       bool         // see monitor.Pass.Rechecked
@@ -181,7 +185,12 @@ func (m *meter) announce(ctx context.Context) {
 	m.runtime.Go(func() {
 		defer close(done)
 		defer leave()
-		m.Progress(progress)
+		var failure error
+		if clock.Contain(&failure, func() { m.Progress(progress) }); failure != nil {
+			m.mu.Lock()
+			defer m.mu.Unlock()
+			m.panicked = failure
+		}
 	})
 	_ = clock.Pause(ctx, m.runtime, done, clock.Forever)
 }

@@ -5,6 +5,8 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"io"
+	"runtime"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -86,6 +88,52 @@ func TestACallEndsWithItsContextThoughACallbackBlocks(t *testing.T) {
 				if took := timed(func() { p.Monitor(limited) }); took > 2*time.Minute {
 					t.Errorf("it took %v", took)
 				}
+			})
+		})
+	}
+}
+
+func TestACallbackThatPanicsFailsOnlyItsCall(t *testing.T) {
+	for _, callback := range []string{"Tokens", "Archive", "Transport", "Progress", "Goexit"} {
+		t.Run(callback, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				var broken atomic.Bool
+				enter := func(name string) {
+					if broken.Load() && name == callback {
+						panic("the app's bug")
+					}
+				}
+				p := d.phone(withRecoveryKey, func(o *client.Options) {
+					tokens, files := o.Tokens, o.Archive
+					o.Tokens = func(ctx context.Context, label []byte) (string, error) {
+						if enter("Tokens"); broken.Load() && callback == "Goexit" {
+							runtime.Goexit()
+						}
+						return tokens(ctx, label)
+					}
+					o.Archive = func(ctx context.Context, name string) ([]byte, error) {
+						enter("Archive")
+						return files(ctx, name)
+					}
+				})
+				if p.update("alice", "keys"); callback == "Archive" {
+					d.migrate()
+					d.retire(0)
+				}
+				p.network = func(_ string, _ *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+					enter("Transport")
+					return deliver()
+				}
+				budget := client.Budget{Progress: func(client.Progress) { enter("Progress") }}
+				broken.Store(true)
+				if _, err := p.MonitorWithin(ctx, budget); err == nil {
+					t.Error("the call succeeded")
+				} else if callback != "Archive" && !strings.Contains(err.Error(), "a callback of the app's") {
+					t.Errorf("the error does not blame the callback: %v", err)
+				}
+				broken.Store(false)
+				time.Sleep(time.Minute)
+				check(t, second(p.MonitorWithin(ctx, budget)))
 			})
 		})
 	}

@@ -70,7 +70,7 @@ func (m *comparison) start(ctx context.Context) {
 	m.stranger, m.done = m.d.network.Stranger(ctx, *m.d.target(m.log)), make(chan struct{})
 	m.d.options.Runtime.Go(func() {
 		defer close(m.done)
-		m.ask(ctx)
+		clock.Contain(&m.err, func() { m.ask(ctx) }) // which calls the app's Locate
 	})
 }
 

@@ -68,6 +68,7 @@ type Options struct {
 	Transport api.Transport
 	// Tokens returns the owner's token for a label, or a lookup token if label is nil.
 	// It is asked on every request, so it should cache. Like Archive, it runs on a task of its own, and may outlast the call.
+	// A panic in either, or in Transport, becomes that callback's error.
 	Tokens func(ctx context.Context, label []byte) (string, error)
 	// Storage keeps the state, and is required. See [OpenFile] and [NoStorage].
 	Storage Storage

@@ -5,7 +5,9 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
+	"fmt"
 	"os"
+	"runtime/debug"
 	"sync"
 	"time"
 )
@@ -98,13 +100,26 @@ func Detach[A, R any](r Runtime, callback func(context.Context, A) (R, error)) f
 		done := make(chan struct{})
 		r.Go(func() {
 			defer close(done)
-			outcome.result, outcome.err = callback(ctx, argument)
+			Contain(&outcome.err, func() { outcome.result, outcome.err = callback(ctx, argument) })
 		})
 		if err := Pause(ctx, r, done, Forever); err != nil {
 			return none, err
 		}
 		return outcome.result, outcome.err
 	}
+}
+
+// Contain runs code of the app's on a task that the client has started, where the app could not recover from a panic.
+// If the code does not return, as after runtime.Goexit too, it sets failure.
+func Contain(failure *error, run func()) {
+	returned := false
+	defer func() {
+		if !returned {
+			*failure = fmt.Errorf("a callback of the app's did not return: %v\n%s", recover(), debug.Stack())
+		}
+	}()
+	run()
+	returned = true
 }
 
 // Random draws from crypto/rand, which a simulator replaces.

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client/internal/clock"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -49,8 +50,8 @@ func credible(refusal *api.Error) *api.Error {
 }
 
 // carry hands a request to the app's transport.
-func (n *Network) carry(ctx context.Context, url string, request *api.Request) (*api.Reply, error) {
-	reply, err := n.options.Transport.RoundTrip(ctx, url, request)
+func (n *Network) carry(ctx context.Context, url string, request *api.Request) (reply *api.Reply, err error) {
+	clock.Contain(&err, func() { reply, err = n.options.Transport.RoundTrip(ctx, url, request) })
 	if refusal, ok := errors.AsType[*api.Error](err); ok && credible(refusal) != refusal {
 		err = credible(refusal)
 	}

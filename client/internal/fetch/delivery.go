@@ -342,10 +342,12 @@ func (d *Delivery) lookForArchive(ctx context.Context, box *mailbox) {
 		return
 	}
 	d.options.Runtime.Go(func() {
-		if _, err := archive.Open(ctx, d.options.Archive, d.log.Config); err == nil && (d.call != CatchUp || !d.stillServes(ctx)) {
-			d.archived.Store(true)
-			box.wake()
-		}
+		clock.Contain(new(error), func() { // the app's Locate, which Send calls too
+			if _, err := archive.Open(ctx, d.options.Archive, d.log.Config); err == nil && (d.call != CatchUp || !d.stillServes(ctx)) {
+				d.archived.Store(true)
+				box.wake()
+			}
+		})
 	})
 }
 

@@ -30,7 +30,7 @@ func (d *Delivery) stillServes(ctx context.Context) bool {
 	conclude := sync.OnceFunc(func() { close(known) })
 	for _, url := range urls {
 		d.options.Runtime.Go(func() {
-			reply, err := d.options.Transport.RoundTrip(ctx, url, &api.Request{Op: api.OpHead, Body: kt.HeadRequest{}.Encode()})
+			reply, err := d.carry(ctx, url, &api.Request{Op: api.OpHead, Body: kt.HeadRequest{}.Encode()})
 			if err == nil {
 				_, err = verifier.Head(kt.Basis{AnyAge: true}, reply.Body)
 			}

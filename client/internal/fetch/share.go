@@ -63,15 +63,19 @@ func Overtake(ctx context.Context, r clock.Runtime, hurried bool, slow, others f
 		return
 	}
 	ended, overtaken := make(chan struct{}), make(chan struct{})
+	var failure error
 	r.Go(func() {
 		defer close(overtaken)
 		if hurried || r.Wait(ctx, ended, max(s.ends-r.Uptime(), 0)/2) != nil {
-			others()
+			clock.Contain(&failure, others)
 		}
 	})
 	slow()
 	close(ended)
 	_ = r.Wait(context.WithoutCancel(ctx), overtaken, clock.Forever)
+	if failure != nil {
+		panic(failure) // on the caller's task, as one in slow is
+	}
 }
 
 // WithinShare returns an archive that is not asked again during a call whose share it has outlasted.
