@@ -61,6 +61,7 @@ type Client struct {
 
 	client *client.Client
 	state  *client.File
+	shared facade.SharedChanges
 }
 
 // Open returns a device's client, and locks its state until Close. It makes no request.
@@ -82,7 +83,7 @@ func Open(o *Options) (*Client, error) {
 	if err != nil {
 		return nil, errors.Join(err, state.Close())
 	}
-	return &Client{serials.Add(1), c, state}, nil
+	return &Client{Serial: serials.Add(1), client: c, state: state}, nil
 }
 
 func openState(path string) (*client.File, error) {
@@ -160,7 +161,7 @@ func (c *Client) Replace(call *Call, previous *Answer, value []byte) (*Answer, e
 // Monitor catches up with every log. A report is valid even if that fails, so the failure is in the report.
 func (c *Client) Monitor(call *Call) *Report {
 	report, err := c.client.Monitor(call.context())
-	return &Report{serials.Add(1), c, report, err}
+	return &Report{serials.Add(1), c, c.shared.Share(report), err}
 }
 
 // Progress hears how far MonitorWithin has got, before each round trip and at the end, on any thread.
@@ -178,7 +179,7 @@ func (c *Client) MonitorWithin(call *Call, timeMs, bytes int64, progress Progres
 		budget.Progress = func(p client.Progress) { _ = progress.OnProgress(p.Log.Index, p.Left, p.Bytes) }
 	}
 	report, err := c.client.MonitorWithin(call.context(), budget)
-	return &Report{serials.Add(1), c, report, err}
+	return &Report{serials.Add(1), c, c.shared.Share(report), err}
 }
 
 // Acknowledge says that the user has been told of a report's changes. It also lifts their alarms.

@@ -51,7 +51,7 @@ var methods = map[string]func(context.Context, *device, js.Value) (any, error){
 	"monitor": func(ctx context.Context, c *device, args js.Value) (any, error) {
 		report, err := c.monitor(ctx, args.Get("budget"))
 		if len(report.Changes) > 0 {
-			c.reports = append(c.reports, numbered{args.Get("report").Int(), report})
+			c.reports = append(c.reports, numbered{args.Get("report").Int(), facade.Stub(report)})
 		}
 		return reportObject(report, err), nil
 	},
