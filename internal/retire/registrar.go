@@ -33,6 +33,8 @@ const (
 	// maxWaiting bounds the operators' calls that wait for their turn.
 	maxWaiting = 256
 	retryAfter = time.Second
+	// eraEvery is how often an idle registrar looks whether a log has left the cluster file.
+	eraEvery = 2 * time.Second
 )
 
 // Registrar is the node that keeps cohorts and statements, for every log of a cluster.
@@ -108,7 +110,7 @@ func (r *Registrar) handle(mux *rpc.Mux) {
 func (r *Registrar) Run(ctx context.Context) error {
 	defer r.close()
 	for ctx.Err() == nil {
-		next, pause := r.changed.Next(), host.Forever
+		next, era, pause := r.changed.Next(), r.era(), host.Forever
 		if !r.reconcileAll(ctx) {
 			pause = retryAfter
 		}
@@ -116,7 +118,15 @@ func (r *Registrar) Run(ctx context.Context) error {
 			r.env.Logger.Error("could not put a cohort's statements in order", "error", err)
 			pause = 10 * time.Second
 		}
-		_ = r.env.Host.Wait(ctx, next, pause) // any reason to wake is a reason to look again
+		if pause != host.Forever {
+			_ = r.env.Host.Wait(ctx, next, pause) // any reason to wake is a reason to look again
+			continue
+		}
+		for r.era() == era { // nothing fires when the cluster file changes
+			if !errors.Is(r.env.Host.Wait(ctx, next, eraEvery), host.ErrTimeout) {
+				break
+			}
+		}
 	}
 	return nil
 }
