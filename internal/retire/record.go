@@ -79,10 +79,25 @@ func (d *retirement) receipt(ctx context.Context) (*receipt.Receipt, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := requireCounts(r, status.Cohorts); err != nil {
+		return nil, err
+	}
 	// The registrar is not trusted, and accept takes a head by its size and root.
 	r.Override = nil
 	r.Final, err = chain.ParseFinal(d.records[chain.TopicFinal])
 	return r, err
+}
+
+// requireCounts refuses a draft that counts fewer statements than the registrar had before it. One that has yet to hear
+// of a recovery gives the receipt which that has lost.
+func requireCounts(draft *receipt.Receipt, before []protocol.Cohort) error {
+	for i, c := range draft.Cohorts {
+		if j := slices.IndexFunc(before, func(b protocol.Cohort) bool { return b.Name == c.Name }); j >= 0 && draft.Closed(i) < before[j].Closed {
+			return api.Errorf(api.Unfinished, "the registrar's draft counts %d of the %d statements of cohort %q, so a recovery may have lost that receipt: "+
+				"finish the recovery, give the registrar its new config/, and run this again", draft.Closed(i), before[j].Closed, c.Name)
+		}
+	}
+	return nil
 }
 
 func (d *retirement) draft(ctx context.Context, limit time.Duration) (*[]byte, error) {

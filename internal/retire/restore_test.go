@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -255,6 +256,39 @@ func TestARunningRegistrarWritesBackWhatARecoveryLost(t *testing.T) {
 	roll, err := protocol.Cohorts.Call(c.ctx, c.Net, "registrar", new(c.logs["old"].Config.Hash()), time.Minute)
 	if c.must(err); roll.Cohorts[0].Closed != 4 {
 		t.Errorf("the logs have %d of the 4 statements", roll.Cohorts[0].Closed)
+	}
+}
+
+func TestARegistrarThatNobodyAsksWritesBackWhatARecoveryLost(t *testing.T) {
+	c := newCluster(t, 5, "old", "new", "third")
+	c.must(c.enrol("phones", 4))
+	c.seal("old")
+	c.must(c.closeAll("phones", 3))
+	c.world.Sleep(time.Minute)
+	c.recoverWithoutRecords()
+	c.world.Sleep(10 * time.Second)
+	c.restore(nil)
+	roll, err := protocol.Cohorts.Call(c.ctx, c.Net, "registrar", new(c.logs["old"].Config.Hash()), time.Minute)
+	if c.must(err); len(roll.Cohorts) != 1 || roll.Cohorts[0].Closed != 3 {
+		t.Errorf("the logs have %+v, and not the 3 statements", roll.Cohorts)
+	}
+}
+
+func TestALostReceiptThatCountsTooFewIsNotRecordedAgain(t *testing.T) {
+	c := newCluster(t, 6, "old", "new", "third")
+	c.must(c.enrol("phones", 3))
+	c.seal("old")
+	c.must(errors.Join(c.Freeze(c.ctx, "old"), c.Except(c.ctx, "old", "phones", "lost"), c.closeAll("phones", 1), c.record()))
+	c.must(c.send(c.statement("phones", 1)))
+	c.fillWithoutRecords() // and the registrar's cluster file still has the dead log
+	c.must(c.Freeze(c.ctx, "old"))
+	if r, err := c.Record(c.ctx, "old", t.TempDir()); !strings.Contains(fmt.Sprint(err), "counts 1 of the 2") {
+		t.Fatalf("got %v and the receipt %+v, want a refusal", err, r)
+	}
+	c.world.Layout.Log("new").Cells = nil
+	r, err := c.Record(c.ctx, "old", t.TempDir())
+	if c.must(err); r.Closed(0) != 2 {
+		t.Errorf("the receipt counts %d of the 2 statements", r.Closed(0))
 	}
 }
 
