@@ -21,30 +21,38 @@ const REPORTED = [200, 409, 422, 503];
 // One statement reads `replaces` and the account, so the account is always read after the conflict that named it.
 // A row that has to wait queues again. A label or a value that is too long is cut just past its limit, so that the
 // publisher refuses that row and not the whole request.
-const CHANGES = `
+/** @type {(queue: string) => string} */
+const changesIn = (queue) => `
   SELECT ids, left(label, 256) AS label, encode(substr(keys, 1, 65537), 'hex') AS value_hex, revision, replaces,
     (SELECT json_agg(ARRAY[base, made]) FROM outbox WHERE label = sized.label AND base IS NOT NULL) AS edits
   FROM (
     SELECT *, sum(length(keys)) OVER (ORDER BY due ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING) AS ahead
     FROM (
       SELECT label, array_agg(id) AS ids, (array_agg(replaces ORDER BY added))[1] AS replaces, min(due) AS due
-      FROM (SELECT * FROM outbox WHERE error IS NULL ORDER BY due LIMIT $1) AS first
+      FROM (${queue}) AS first
       GROUP BY label
     ) AS changed JOIN accounts USING (label)
   ) AS sized
   WHERE coalesce(ahead, 0) < $2`;
+const OLDEST = "FROM outbox WHERE error IS NULL ORDER BY due LIMIT $1";
+const CHANGES = changesIn(`SELECT * ${OLDEST}`);
+// Locking a row gives its newest form, so the columns are read apart from that, as of the same moment as the account.
+const UNLOCKED_CHANGES = changesIn(
+  `SELECT * FROM outbox WHERE id = ANY(ARRAY(SELECT id ${OLDEST} FOR SHARE SKIP LOCKED))`,
+);
 
 // reset_keys ends an account's errors, and cannot end one that is written after it from an earlier snapshot.
 // So each statement below that writes an error holds the account's lock first, as any change to the account does.
+// None waits for a row's lock, which an open transaction of the service's may hold for long. Such a row comes again.
 
 // A stale row is done only if its account has changed since it was read, since that change has a row of its own.
 const BEHIND = `
   UPDATE outbox SET error = concat('the directory has a revision that this database never made: ', stale.overrule)
   FROM (
-    SELECT ids, overrule FROM json_to_recordset($1) AS stale (ids uuid[], label text, revision bigint, overrule text)
-    JOIN accounts USING (label) WHERE accounts.revision <= stale.revision FOR SHARE OF accounts
+    SELECT ids, overrule FROM json_to_recordset($2) AS stale (ids uuid[], label text, revision bigint, overrule text)
+    JOIN accounts USING (label) WHERE accounts.revision <= stale.revision
   ) AS stale
-  WHERE id = ANY(stale.ids)`;
+  WHERE id = ANY(stale.ids) AND id = ANY($1)`;
 
 // Keys that come from before a restore may be the very ones that were erased, so only later keys resolve a conflict.
 // An erased account has no keys to edit, unless a restore has brought them back. A phone's write may be a revocation that this
@@ -63,20 +71,30 @@ const RESOLVE = `
   WHERE id = ANY($1)`;
 
 // A row that was read before a restore can be saved after another relay has found its label to match the restored account.
+// This returns the lost changes whose accounts are locked.
 const LOST = `
-  INSERT INTO outbox (label, error)
-  SELECT label, 'this database has lost a change that was sent to the directory'
-  FROM json_to_recordset($1) AS sent (label text, revision bigint) JOIN accounts USING (label)
-  WHERE accounts.revision < sent.revision FOR SHARE OF accounts`;
+  WITH lost AS (
+    SELECT label, sent.revision FROM json_to_recordset($1) AS sent (label text, revision bigint) JOIN accounts USING (label)
+    WHERE accounts.revision < sent.revision
+  ), noted AS (
+    INSERT INTO outbox (label, error)
+    SELECT label, 'this database has lost a change that was sent to the directory'
+    FROM lost JOIN accounts USING (label) WHERE accounts.revision < lost.revision FOR SHARE OF accounts SKIP LOCKED
+    RETURNING label
+  ) SELECT * FROM lost WHERE label NOT IN (TABLE noted)`;
 
 // A reset that has come since the account was read has ended this error in advance.
 const REFUSE = `
   UPDATE outbox SET error = $2
   WHERE id = ANY($1) AND NOT EXISTS (SELECT FROM outbox WHERE label = $3 AND resets AND made > $4)`;
 
-const LOCK = "SELECT FROM outbox JOIN accounts USING (label) WHERE id = $1 FOR SHARE OF accounts SKIP LOCKED";
+const LOCK = `
+  SELECT id FROM outbox JOIN accounts USING (label) WHERE id = ANY($1)
+  FOR SHARE OF accounts SKIP LOCKED FOR UPDATE OF outbox SKIP LOCKED`;
 
-const REQUEUE = "UPDATE outbox SET attempts = attempts + 1, due = clock_timestamp() WHERE id = ANY($1)";
+const UNLOCKED = "id = ANY(ARRAY(SELECT id FROM outbox WHERE id = ANY($1) FOR UPDATE SKIP LOCKED))";
+const FORGET = `DELETE FROM outbox WHERE ${UNLOCKED} AND error IS NULL`;
+const REQUEUE = `UPDATE outbox SET attempts = attempts + 1, due = clock_timestamp() WHERE ${UNLOCKED}`;
 
 const [url, tokenFile, option] = process.argv.slice(2);
 const onlyWriter = option === "--phones-never-write";
@@ -171,53 +189,70 @@ async function publish(changes) {
 /** @type {(changes: Change[]) => string[]} */
 const idsOf = (changes) => changes.flatMap((change) => change.ids);
 
+/** Whether the last batch left rows in their places. They may be locked, and fill a batch, so the next one passes over locked rows. */
+let blocked = false;
+
 /**
- * @param {Change[]} changes
- * @returns {Promise<void>}
+ * Takes rows from their places in the queue, unless they are locked.
+ * @param {string} statement FORGET or REQUEUE
+ * @param {string[]} ids
+ * @returns {Promise<boolean>} whether it took any
  */
-async function forget(changes) {
-  await database.query("DELETE FROM outbox WHERE id = ANY($1) AND error IS NULL", [idsOf(changes)]);
+async function take(statement, ids) {
+  const { rowCount } = await database.query(statement, [ids]);
+  blocked ||= rowCount !== ids.length;
+  return rowCount !== 0;
 }
 
 /**
- * Runs a statement that sees every change to an account. It does nothing while one is under way, and the rows then come again.
- * @param {string} id of one of the account's rows in the outbox
+ * Runs a statement that sees every change to some rows' accounts, with those rows' ids as its first value.
+ * It leaves out the rows of an account that is being changed, and they queue again.
+ * @param {string[]} ids
  * @param {string} statement
  * @param {unknown[]} values
- * @returns {Promise<void>}
+ * @returns {Promise<string[]>} the ids that it did not leave out
  */
-async function withAccountLocked(id, statement, values) {
+async function withAccountsLocked(ids, statement, values) {
+  if (ids.length === 0) {
+    return [];
+  }
+  const left = new Set(ids);
   const connection = await database.connect();
   let failed = true;
   connection.on("error", logError); // the pool listens only while a connection is idle
   try {
     await connection.query("BEGIN");
-    const { rowCount } = await connection.query(LOCK, [id]);
-    if (rowCount === 1) {
-      await connection.query(statement, values);
+    const locked = (await connection.query(LOCK, [ids])).rows.map((row) => row.id);
+    await connection.query(statement, [locked, ...values]);
+    for (const id of locked) {
+      left.delete(id);
     }
     await connection.query("COMMIT");
     failed = false;
   } finally {
     connection.off("error", logError).release(failed); // which closes it after a failure
   }
+  if (left.size > 0) {
+    await take(REQUEUE, [...left]);
+  }
+  return ids.filter((id) => !left.has(id));
 }
 
-/** @type {Change[]} the last batch, until the database has been checked to have its changes still */
+/** @type {Row[]} the last batch, until the database has been checked to have its changes still */
 let sent = [];
 
-/** @returns {Promise<boolean>} whether the directory took any row */
+/** @returns {Promise<boolean>} whether any row is done */
 async function relayBatch() {
-  await database.query(LOST, [JSON.stringify(sent, ["label", "revision"])]);
-  sent = [];
+  sent = (await database.query(LOST, [JSON.stringify(sent, ["label", "revision"])])).rows;
   /** @type {pg.QueryResult<Change>} */
-  const { rows } = await database.query(CHANGES, [BATCH_ROWS, BATCH_BYTES]);
-  await forget(rows.filter((change) => change.value_hex === null));
+  const { rows } = await database.query(blocked ? UNLOCKED_CHANGES : CHANGES, [BATCH_ROWS, BATCH_BYTES]);
+  blocked = false;
+  await take(FORGET, idsOf(rows.filter((change) => change.value_hex === null)));
   const changes = rows.filter((change) => change.value_hex !== null);
   if (changes.length === 0) {
     return false;
   }
-  sent = changes;
+  sent.push(...changes);
   const results = [...(await publish(changes))].map(([change, result]) => {
     const { outcome, replaces = null, overrule, reason, error, revision: published = -1 } = result;
     return { ...change, outcome, replaces, overrule, reason, error, published };
@@ -225,22 +260,22 @@ async function relayBatch() {
   /** @type {(...outcomes: string[]) => typeof results} */
   const having = (...outcomes) => results.filter((result) => outcomes.includes(result.outcome));
 
-  await database.query(BEHIND, [JSON.stringify(having("stale"), ["ids", "label", "revision", "overrule"])]);
-  const done = having("saved", "unchanged", "stale");
-  await forget(done);
+  const stale = JSON.stringify(having("stale"), ["ids", "label", "revision", "overrule"]);
+  const judged = await withAccountsLocked(idsOf(having("stale")), BEHIND, [stale]);
+  const advanced = await take(FORGET, [...idsOf(having("saved", "unchanged")), ...judged]);
   for (const { ids, label, replaces, reason, published } of having("conflict")) {
     const doubt = `the label was ${reason}, and the relay cannot tell if these keys are newer: check them, then call reset_keys`;
-    await withAccountLocked(ids[0], RESOLVE, [ids, replaces, doubt, label, reason, published, onlyWriter]);
+    await withAccountsLocked(ids, RESOLVE, [replaces, doubt, label, reason, published, onlyWriter]);
   }
   for (const { ids, label, revision, error } of having("invalid")) {
-    await withAccountLocked(ids[0], REFUSE, [ids, error, label, revision]);
+    await withAccountsLocked(ids, REFUSE, [error, label, revision]);
   }
   const waiting = having("retry");
   if (waiting.length > 0) {
     console.error(`${waiting.length} accounts have to wait: ${waiting[0].error}`);
-    await database.query(REQUEUE, [idsOf(waiting)]);
+    await take(REQUEUE, idsOf(waiting));
   }
-  return done.length > 0;
+  return advanced;
 }
 
 for (;;) {

@@ -319,6 +319,34 @@ test("a reset that is still open when the relay meets a conflict is published", 
   assert.deepEqual(await failed(), []);
 });
 
+for (const [outcome, change] of [
+  ["saved", "SELECT reset_keys(label, 'reset') FROM accounts WHERE label ~ 'held'"],
+  ["retry", "SELECT reset_keys(label, 'reset') FROM accounts WHERE label ~ 'held'"],
+  ["stale", "UPDATE accounts SET keys = 'edited' WHERE label ~ 'held'"],
+  ["conflict", "UPDATE accounts SET keys = 'edited' WHERE label ~ 'held'"],
+]) {
+  test(`an open transaction over a batch of ${outcome} rows holds up no other`, { timeout: 60_000 }, async (t) => {
+    const undo = undoer(t);
+    const sql = await startPostgres(undo);
+    await sql("INSERT INTO accounts SELECT $1::text || i, 'keys' FROM generate_series(1, 2100) i", `${outcome}-held-`);
+    await sql("INSERT INTO accounts VALUES ('saved-later', 'keys')");
+    const service = new pg.Client();
+    await service.connect();
+    undo(() => service.end());
+    await service.query(`BEGIN; ${change}`);
+    await startMockedRelay(undo, () => {});
+    while ((await sql("SELECT FROM outbox WHERE label = 'saved-later'")).length > 0) {
+      assert.deepEqual(await sql("SELECT query FROM pg_stat_activity WHERE wait_event = 'transactionid'"), []);
+      await sleep(100, null, { signal: t.signal });
+    }
+    assert.equal((await sql("SELECT FROM outbox WHERE error IS NULL")).length, 2100);
+    await service.query("ROLLBACK");
+    if (outcome === "retry") return;
+    await drain(sql, t.signal);
+    assert.equal((await sql("SELECT FROM outbox")).length, outcome === "saved" ? 0 : 2100);
+  });
+}
+
 test("a refusal of the keys that a reset has replaced leaves no error", { timeout: 60_000 }, async (t) => {
   const undo = undoer(t);
   const sql = await startPostgres(undo);
