@@ -134,6 +134,7 @@ Where a later entry changed part of a decision, the row says so.
 | [The edge's own cost, and the generator's](a-cheaper-edge.md) | Where does an edge's time go, and what did not pay? |
 | [Lookup cells](lookup-cells.md) | How does a read tier work with no mirror? |
 | [Filling the trails](filling-the-trails.md) | Why does a lookup cell fetch trails that nobody has asked for? |
+| [A lost replica's lookups](a-lost-replicas-lookups.md) | Who takes them, and why are some lookup cells staggered? |
 | [Hot ranges in lookup cells](hot-ranges-in-lookup-cells.md) | Why was one range hot, and how are the most popular labels spread? |
 
 ### Networks and regions

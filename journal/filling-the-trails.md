@@ -39,6 +39,8 @@ Fresh seeds 104000000 to 104000119 of the three kinds of seeds for lookup cells 
 
 ## Open
 
+**Since then** the first two have been mended: see [A lost replica's lookups](a-lost-replicas-lookups.md) and [the bug](bugs/filling-stopped-or-looped.md).
+
 - A cache that has once been full never fills again until a restart. If the own labels do not fit, those that are filled are simply the first in order of hash.
 - A failed holder's labels go to the other holders, which have not filled for them.
 - Absent labels still miss, which is 2% of the lookups and nine tenths of a sync.

@@ -112,6 +112,11 @@ func (l *log) suspect(url string) {
 	})
 	if fresh {
 		l.Host.Go(func() { l.awaitReturn(url) })
+		l.Host.Go(func() {
+			if host.Sleep(l.ctx, l.Host, reliefDelay) == nil {
+				l.planRelief()
+			}
+		})
 	}
 }
 
@@ -119,7 +124,7 @@ func (l *log) suspect(url string) {
 func (l *log) awaitReturn(url string) {
 	seen, pause := kt.Size(l.latest.Load()), firstPause
 	for l.trusted().logs[l.name] == l && slices.Contains(l.table.Load().servers, url) && !l.isPresent(url, max(seen, l.lateBelow(), 1)) {
-		if host.Sleep(l.ctx, l.Host, pause) != nil {
+		if l.planRelief(); host.Sleep(l.ctx, l.Host, pause) != nil { // the table may have changed
 			return
 		}
 		pause = min(2*pause, longestPause)
@@ -133,15 +138,20 @@ func (l *log) awaitReturn(url string) {
 	})
 	_ = host.Sleep(l.ctx, l.Host, whole-now) // nothing is left to do if the relay ends
 	l.absences.change(url, func(a *absence) bool { return a.url != "" && a.whole != whole })
+	l.planRelief()
 }
 
 // isPresent asks a server whether it is ready, and has a head of some size. One that is too busy to say, or refuses the edge's token, is left to its answers to phones.
 func (l *log) isPresent(url string, due kt.Size) bool {
-	body, _ := json.Marshal(routesRequest{Revision: l.Cluster().Revision}) // numbers always encode
-	reply, err := l.Send(l.ctx, url, &api.Request{Op: api.OpRoutes, Body: body, Token: l.OwnToken()}, pollLimit)
+	reply, err := l.probe(url, pollLimit)
 	if err != nil {
 		return rpc.Answered(err) && !mayDifferElsewhere(err) && api.ReasonOf(err) != api.UnknownPath
 	}
 	var routes Routes
 	return json.Unmarshal(reply.Body, &routes) == nil && routes.Log == l.name && routes.Size >= due
+}
+
+func (l *log) probe(url string, limit time.Duration) (*api.Reply, error) {
+	body, _ := json.Marshal(routesRequest{Revision: l.Cluster().Revision}) // numbers always encode
+	return l.Send(l.ctx, url, &api.Request{Op: api.OpRoutes, Body: body, Token: l.OwnToken()}, limit)
 }

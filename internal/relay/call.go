@@ -227,6 +227,8 @@ func (c *call) send(ctx context.Context, s *rpc.Share, limit time.Duration) erro
 		c.noteContact(s.Node)
 	} else if c.showsAbsence(ctx, s.Node, err, c.Host.Uptime()-sent >= limit) {
 		c.suspect(s.Node)
+	} else if ctx.Err() != nil {
+		c.watch(s.Node)
 	}
 	switch {
 	case err == nil && request.Op == api.OpBatch: // which is never hedged

@@ -31,6 +31,7 @@ type log struct {
 	recent    route.RecentLabels
 	demand    demand
 	absences  absences
+	relief    relief
 	ctx       context.Context // ends with the relay
 
 	// An update's wait and its failure say little of how its server reads, so the two are judged apart.
@@ -165,6 +166,7 @@ func (l *log) tiers(hash *epoch.LabelHash, held kt.Size, popular bool, class *rp
 		shift = uint32(l.Order)
 	}
 	holders := route.AppendPreferred(room.holders[:0], t.holders[t.bits.OfLabel(*hash)], t.bits, hash, shift)
+	l.relief.apply(t, hash, holders)
 	others := rpc.Tier{Nodes: t.all.from(binary.BigEndian.Uint32(hash[4:]) + uint32(l.Order)), Class: class}
 	warm := class.Timed && t.trails && !popular
 	if class.Timed && !warm && l.Full != nil {

@@ -108,22 +108,10 @@ func (c *config) index() error {
 		if _, err := kt.ParseConfiguration(l.Configuration); err != nil {
 			return err
 		}
-		if err := checkCuts(l); err != nil {
-			return err
+		if !c.stated && needsFourthFormat(l) { // a file with no digest has even cuts, and a replica deletes what is outside its range
+			return errors.New("some replica's partitions are not its share, so the file was damaged or edited: copy it again")
 		}
 		c.urls[l.ID()] = layout.URLs(l.Entrances())
-	}
-	return nil
-}
-
-// checkCuts finds the worst damage in a file that has no digest. A replica deletes what is outside its range.
-func checkCuts(l *layout.Log) error {
-	for _, cell := range l.Cells {
-		for i, n := range cell.Replicas {
-			if n.Partitions != l.PartitionBits.All().Cut(i, len(cell.Replicas)) {
-				return fmt.Errorf("the partitions of %s are not its share, so the file was damaged or edited: copy it again", n.Name)
-			}
-		}
 	}
 	return nil
 }

@@ -223,7 +223,7 @@ func TestReloadKeepsTheLastGoodReading(t *testing.T) {
 		"another node":    files(NodeFolder(dir, "b-1")),
 		"unknown":         {identityFile: files(NodeFolder(deployed(t), "a-1"))[identityFile]},
 		"end of JSON":     {manifestFile: good[manifestFile][:100]},
-		"program reads":   {manifestFile: strings.Replace(good[manifestFile], "cluster 1", "cluster 4", 1)},
+		"program reads":   {manifestFile: strings.Replace(good[manifestFile], "cluster 1", "cluster 99", 1)},
 		"it lists no log": {manifestFile: `{"format": "keyferry cluster 1"}`},
 	} {
 		for _, path := range []string{identityFile, keysFile, manifestFile} {

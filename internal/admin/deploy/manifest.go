@@ -41,12 +41,17 @@ type manifest struct {
 
 // The second format has shared lookup servers or regions. Release 0.5.0 would misread the instances of the one, and misplace
 // records among the other, and so must refuse the file. The third has what 0.6.1 would misread, or drop when it rewrites the file:
-// lookup cells, signers, and the former witnesses and servers.
-const manifestFormat, sharingManifestFormat, cellsManifestFormat = "keyferry cluster 1", "keyferry cluster 2", "keyferry cluster 3"
+// lookup cells, signers, and the former witnesses and servers. The fourth has a staggered cell, which 0.7.0 would take for damage.
+const (
+	manifestFormat, sharingManifestFormat        = "keyferry cluster 1", "keyferry cluster 2"
+	cellsManifestFormat, staggeredManifestFormat = "keyferry cluster 3", "keyferry cluster 4"
+)
 
 func (m *manifest) format() string {
 	switch {
 	case m.Layout == nil:
+	case slices.ContainsFunc(m.Layout.Logs, needsFourthFormat):
+		return staggeredManifestFormat
 	case len(m.Signers) > 0, slices.ContainsFunc(m.Layout.Logs, needsThirdFormat):
 		return cellsManifestFormat
 	case needsSecondFormat(m.Layout):
@@ -61,8 +66,12 @@ func needsThirdFormat(l *layout.Log) bool {
 	return l != nil && len(l.LookupCells())+len(l.FormerWitnesses)+len(l.FormerServers) > 0
 }
 
+func needsFourthFormat(l *layout.Log) bool {
+	return l != nil && slices.ContainsFunc(l.Cells, func(c *layout.Cell) bool { return !l.IsEven(c) })
+}
+
 func (*manifest) formats() []string {
-	return []string{manifestFormat, sharingManifestFormat, cellsManifestFormat}
+	return []string{manifestFormat, sharingManifestFormat, cellsManifestFormat, staggeredManifestFormat}
 }
 
 func (m *manifest) tokens() token.Policy {
@@ -168,13 +177,34 @@ func (l *LogSpec) layout(keys LogKeys) *layout.Log {
 		log.Auditor = l.Auditor.layout(layout.Auditor, l.Name)
 	}
 	for _, cell := range l.Cells {
-		replicas := nodes(layout.Replica, cell.Replicas)
-		for i, n := range replicas {
-			n.Partitions = l.PartitionBits.All().Cut(i, len(replicas))
+		log.Cells = append(log.Cells, &layout.Cell{Name: cell.Name, Upstream: cell.Upstream, Lookups: cell.Lookups, Replicas: nodes(layout.Replica, cell.Replicas)})
+	}
+	for _, cell := range log.Cells {
+		for i, partitions := range log.Cut(cell) {
+			cell.Replicas[i].Partitions = partitions
 		}
-		log.Cells = append(log.Cells, &layout.Cell{Name: cell.Name, Upstream: cell.Upstream, Lookups: cell.Lookups, Replicas: replicas})
 	}
 	return log
+}
+
+// keepCuts gives each cell whose width has not changed the cut that it had, so that no change elsewhere moves its data.
+func keepCuts(before, after *layout.Cluster) {
+	if before == nil {
+		return
+	}
+	for _, log := range after.Logs {
+		earlier := before.Log(log.Name)
+		if earlier == nil || earlier.PartitionBits != log.PartitionBits {
+			continue
+		}
+		for _, cell := range log.Cells {
+			if was := earlier.Cell(cell.Name); was != nil && len(was.Replicas) == len(cell.Replicas) {
+				for i, n := range cell.Replicas {
+					n.Partitions = was.Replicas[i].Partitions
+				}
+			}
+		}
+	}
 }
 
 func (n *NodeSpec) layout(role layout.Role, log string) *layout.Node {

@@ -64,6 +64,7 @@ func Prepare(dir string, spec *Spec, o Options) error {
 		added := d.secrets.addLogs(spec, o)
 		before, next := d.manifest.Layout, max(d.manifest.Revision, d.secrets.Revision)+1
 		d.manifest = r.manifest(d.secrets)
+		keepCuts(before, d.manifest.Layout)
 		dateVotes(before, d.manifest.Layout, next)
 		r.checkChange(d.secrets, before, d.manifest.Layout, o, func(log *layout.Log) bool { return d.asksLogs() && d.isSeatless(log) })
 		if r.err() != nil {

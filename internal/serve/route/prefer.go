@@ -15,11 +15,20 @@ const Runs = 64
 // are divided among all the others, a run at a time, so that those can find theirs without reading the rest.
 // A caller that gives a shift prefers a later holder, which spreads a popular label.
 func AppendPreferred(to, holders []string, bits epoch.Bits, hash *epoch.LabelHash, shift uint32) []string {
+	return AppendForRun(to, holders, RunOf(bits, hash), shift)
+}
+
+// RunOf numbers a label's run among those of all partitions.
+func RunOf(bits epoch.Bits, hash *epoch.LabelHash) uint32 {
+	return uint32(bits.OfLabel(*hash))*Runs + uint32(bits.Rank(*hash)/(epoch.EndRank/Runs))
+}
+
+// AppendForRun is AppendPreferred for any label of a run.
+func AppendForRun(to, holders []string, run, shift uint32) []string {
 	n := uint32(len(holders))
 	if n < 2 {
 		return append(to, holders...)
 	}
-	run := uint32(bits.OfLabel(*hash))*Runs + uint32(bits.Rank(*hash)/(epoch.EndRank/Runs))
 	first, second := (run+shift)%n, run/n%(n-1)
 	to = append(to, holders[first])
 	for i := range n - 1 {
