@@ -58,3 +58,28 @@ The host's speed varied by 40%, so each time has beside it what a sleeper cost t
 | The same, with phones in arrears as a line at the gate | 13.5 (2.02), 21.3 (2.60) |
 
 That last step removes a queue with its own memory and patience, but no lines.
+
+## Floods, on real processes
+
+All ran on four cores of a busy machine, with their generators. The later programs have other changes of the same day too.
+
+`drill overload --at-the-limit --triggers backlog --share 0.105 --lookups 1800`, once each, with servers that were 85% busy before it:
+
+| Nodes | Lookups' p99 in the backlog's two stretches of 5 s, ms | Missed | Monitoring's p99 in the whole run, ms |
+| --- | --- | ---: | ---: |
+| 0.7.0 | 459, 303 | 1 | 1,753 |
+| Now | 215, 236 | 0 | 696 |
+
+`bench overload`, alternately. Each figure is one run.
+
+| Flood | Measure | Before | Now |
+| --- | --- | --- | --- |
+| `pipeline` | Answered, % of capacity | 76, 79 | 81, 77 |
+| `edge` | The same | 94, 87, 92 | 102, 97, 97 |
+| | Of those, % within 25 ms | 99, 76, 77 | 79, 78, 78 |
+| `wave` | Phones answered a second | 272 | 280 |
+| `handshakes` | Answered, % of capacity | 78, 91, 90, 118, 108, 150, 101 | 109, 49, 90, 82, 126, 126, 133 |
+| | Others missed, % | 5.8, 0.2, 1.2, 0, 0, 0, 8.3 | 0, 17, 0, 35, 14, 2.7, 0 |
+
+**The last row may be worse, and we could not tell.** One more earlier run missed 76% while tests shared its cores. We know no cause, since handshakes weigh a little less against lookups than they did. It needs quiet cores.
+One run of all the other floods, just after the first change, missed no bystander. The drill's first mode has not been run on these changes.

@@ -10,3 +10,7 @@ We did not use the scheduler's class for phones' handshakes, since a crowd of ph
 **Figures.** With 300 callers and 20 ms a handshake, 161 had connected after 12 s and 746 handshakes. Now all connect, with one handshake each. It costs a system call for each connection.
 
 **Tests.** `TestAStarvedNodeFinishesTheHandshakesOfACrowd` and `TestNoHandshakeBeginsForACallerThatHasHungUp`. Both fail without the fix.
+
+**Still open: a cold start of 300 nodes has not been seen to finish.** With this fix, 302 nodes on four cores had not started after 200 s: 192 replicas, and 100 lookup servers.
+In a second try no process had had a second of processor time after a minute. Replicas could not join, since the sequencers did not answer in time. Each lookup server meanwhile surveys every replica,
+which takes 19,200 connections in all. We did not profile it, or run 0.7.0 beside it. The known issue stays.
