@@ -167,6 +167,9 @@ Where a later entry changed part of a decision, the row says so.
 | [A backlog of monitoring](monitoring-backlog.md) | How did the gateway collapse once the voters no longer did? |
 | [A crowd of owners](a-crowd-of-owners.md) | Why did returning phones get lookups refused, and which strikes still fail? |
 | [Workers replace the gate](workers-replace-the-gate.md) | What does one fair queue on measured time gain, and which strikes still fail? |
+| [Classes get a fixed order](classes-get-a-fixed-order.md) | How does a nearly full server keep its lookups beside backlogs? |
+| [Windows stay](windows-stay.md) | What holds back the excess of 200 edges, and why did a level lose? |
+| [Two floods that no order can mend](two-floods-that-no-order-can-mend.md) | Why do two tests of floods still fail? |
 | [One hop](one-hop.md) | Who repeats a lookup, and when? |
 | [Windows: an excess waits at its edge](windows.md) | How does a server tell an edge how much to send? |
 | [Long requests keep their place](long-requests-keep-their-place.md) | Why did monitoring finish almost nothing? |
