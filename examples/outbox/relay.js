@@ -57,7 +57,8 @@ const BEHIND = `
 // Keys that come from before a restore may be the very ones that were erased, so only later keys resolve a conflict.
 // An erased account has no keys to edit, unless a restore has brought them back. A phone's write may be a revocation that this
 // database never saw, so only a reset replaces it, unless that reset has been published already. A recovery can lose such a write
-// with no trace, so its conflicts are treated alike, unless no phone can write.
+// with no trace, so its conflicts are treated alike, unless no phone can write. So is an erased label that the step after a
+// recovery publishes again, since the name's later sign-up may have been lost together with such a write.
 // An account that has an error waits for the operator whatever the reason.
 // JavaScript rounds the directory's greatest revisions to a number that is past the range of bigint.
 const RESOLVE = `
@@ -65,7 +66,8 @@ const RESOLVE = `
   FROM (
     SELECT count(*) > 0 AS sure FROM fresh JOIN outbox USING (id, label)
     WHERE label = $4 AND started = pg_postmaster_start_time()
-      AND CASE WHEN $5 = 'erased' THEN base IS NULL WHEN $5 = 'recovered' AND $7 THEN true ELSE resets AND made > $6::numeric END
+      AND CASE WHEN $5 = 'erased' THEN base IS NULL OR (base = made AND $7)
+        WHEN $5 = 'recovered' AND $7 THEN true ELSE resets AND made > $6::numeric END
       AND NOT EXISTS (SELECT FROM outbox WHERE label = $4 AND error IS NOT NULL)
   ) AS keys
   WHERE id = ANY($1)`;

@@ -443,8 +443,7 @@ test("no row undoes a phone's revocation that a recovery has lost with no trace"
     if (node.startsWith("old-")) await rm(join(folder, "cluster", node, "data"), { recursive: true, force: true });
   }
   await keyferry("recover", "--backup", backup, "--without-witnesses", "--head", `old=${tree_size}:${root}`);
-  await sql("UPDATE accounts SET keys = keys");
-  await sql("UPDATE outbox SET base = NULL");
+  await sql(await recoveryStep());
   await sql("SELECT reset_keys('carol', 'signed up')");
   await relay();
   for (const label of ["alice", "bob"]) assert.doesNotMatch(await lookUp(label), /stolen/);
@@ -468,6 +467,25 @@ test("a bulk change reads no row of the outbox twice, though that was empty", { 
   assert.ok((await scanned()) - before <= 2000);
 });
 
+async function recoveryStep() {
+  return (await readFile(here("README.md"), "utf8")).match(/If only the directory.*?```sql([^`]*)/s)[1];
+}
+
+test("the README's step holds a name that the directory has as erased", { timeout: 300_000 }, async (t) => {
+  const { sql, keyferry, relay, lookUp, failed } = await startService(t);
+  await sql("SELECT reset_keys('alice', 'stolen')");
+  await relay();
+  await keyferry("erase", "alice"); // as after a recovery that has lost this sign-up, and a phone's revocation
+  await sql(await recoveryStep());
+  await relay();
+  assert.match(await lookUp("alice"), /was erased/);
+  assert.deepEqual(await failed(), ["alice"]);
+
+  await sql("SELECT reset_keys('alice', 'confirmed')");
+  await relay();
+  assert.match(await lookUp("alice"), /confirmed/);
+});
+
 test("the README's step after a recovery publishes every account that is not held", { timeout: 300_000 }, async (t) => {
   const { sql, keyferry, relay, lookUp, failed } = await startService(t);
   await sql("INSERT INTO accounts SELECT unnest('{held,returned}'::text[]), 'first'");
@@ -477,9 +495,8 @@ test("the README's step after a recovery publishes every account that is not hel
   await sql("INSERT INTO outbox (label) VALUES ('held')");
   await relay();
 
-  const [, step] = (await readFile(here("README.md"), "utf8")).match(/If only the directory.*?```sql([^`]*)/s);
-  await sql(step);
-  await relay();
+  await sql(await recoveryStep());
+  await relay("--phones-never-write");
   assert.match(await lookUp("returned"), /first/);
   assert.match(await lookUp("held"), /was erased/);
   assert.deepEqual(await failed(), ["held"]);

@@ -13,6 +13,7 @@ CREATE TABLE outbox (
   id       uuid PRIMARY KEY DEFAULT gen_random_uuid(), -- a counter could repeat after a failover
   label    text NOT NULL REFERENCES accounts,
   base     bigint, -- the revision of the keys that the change replaced, if any; this database made none between the two
+                   -- the step after a recovery, which changes no keys, makes it equal to `made`
   made     bigint, -- the revision that the change made
   resets   boolean NOT NULL DEFAULT false, -- the change came from reset_keys
   added    timestamptz NOT NULL DEFAULT clock_timestamp(),
