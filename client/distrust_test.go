@@ -9,6 +9,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 )
 
 // refusedLookup requires that Lookup withholds a value of Alice's, and returns the answer that is in its error.
@@ -247,6 +248,42 @@ func TestUnexpectBringsTheFlagBackThoughTheLabelWasReadMeanwhile(t *testing.T) {
 			})
 		}
 	}
+}
+
+// healedByExpect has a distrust lifted by an expected value, then lets the label change, and then expects the first value again in vain.
+func healedByExpect(d *directory, change func(*phone)) *phone {
+	p := d.distrusting(loseARevocation)
+	p.await("phone")
+	p.d.set("alice", "phone")
+	p.trustedLookup("phone")
+	p.heed()
+	change(p)
+	p.heed()
+	check(p.t, p.Expect(ctx, []byte("alice"), []byte("phone"), p.d.now().Add(99*day)))
+	check(p.t, p.Unexpect(ctx, []byte("alice"), []byte("phone")))
+	p.restart()
+	return p
+}
+
+func TestUnexpectOfAnOldValueFlagsNoneThatTheDeviceHasChosenSince(t *testing.T) {
+	for name, change := range map[string]func(*phone){
+		"expected": func(p *phone) { p.await("phone+watch"); p.d.set("alice", "phone+watch") },
+		"saved":    func(p *phone) { check(p.t, second(p.Replace(ctx, p.own("alice"), []byte("phone+watch")))) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) { healedByExpect(d, change).trustedLookup("phone+watch") })
+		})
+	}
+}
+
+func TestUnexpectOfAnOldValueFlagsNoOtherDevicesLaterValue(t *testing.T) {
+	knownbug.Expect(t, "a recovery may have")
+	run(t, func(t *testing.T, d *directory) {
+		p := healedByExpect(d, func(p *phone) { p.d.set("alice", "phone+tablet") })
+		if _, err := p.Client.Lookup(ctx, []byte("alice")); err != nil {
+			t.Error(err)
+		}
+	})
 }
 
 func TestUnexpectUndoesNoCheckAndNoSave(t *testing.T) {

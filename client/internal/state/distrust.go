@@ -95,10 +95,12 @@ func Distrusts(s *State, label []byte, digest kt.Hash) bool {
 // choose takes the digest of a value that the app is having written, by the account service if it is expected. That value is sound.
 func choose(s *State, label []byte, digest kt.Hash, expected bool) {
 	d := s.Distrusted[string(label)]
+	// Unexpect may yet undo what has lifted the distrust, and this value must be sound then too.
+	doubted := Distrusts(s, label, digest) || slices.Contains(d.Expected, d.LiftedBy) && !slices.Contains(d.Sound, digest)
 	switch {
-	case Distrusts(s, label, digest) && expected:
+	case doubted && expected:
 		d.Sound, d.Expected = with(d.Sound, digest), with(d.Expected, digest)
-	case Distrusts(s, label, digest), !expected && slices.Contains(d.Expected, digest):
+	case doubted, !expected && slices.Contains(d.Expected, digest):
 		d.Sound, d.Expected = with(d.Sound, digest), without(d.Expected, digest)
 	default:
 		return
