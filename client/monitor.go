@@ -220,7 +220,9 @@ func (m *monitoring) runPass(ctx context.Context, log int, pass *monitor.Pass) e
 	}
 	sendsOn := read(m.d, func(s *state.State) bool {
 		owned, sendsOn := pass.Outcome(s, log)
-		m.owned[log] = owned
+		if m.owned[log] = owned; m.aside[log] == nil {
+			state.SetCutShort(s, log, false)
+		}
 		for label, refusal := range pass.Forbidden() {
 			m.aside[log] = append(m.aside[log], named(label, refusal))
 		}

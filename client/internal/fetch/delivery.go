@@ -88,6 +88,7 @@ type Delivery struct {
 
 	handshakes int // that it has been prolonged for
 	furthest   int // the most steps of progress that any reply has made
+	arrived    int // the same, as the last Send ended
 
 	source string // the address that gave the latest answer
 	// spurned has the addresses whose connections may lead to a server that cannot answer.
@@ -107,6 +108,9 @@ func (d *Delivery) Doubtful() bool { return d.doubtful }
 
 // Replied reports whether any request has had a reply.
 func (d *Delivery) Replied() bool { return d.replied }
+
+// Arrived returns about how many bytes the furthest reply to the last Send had brought, if the transport says.
+func (d *Delivery) Arrived() int { return d.arrived * api.ProgressStep }
 
 // Distrust holds the latest answer against the address that gave it.
 func (d *Delivery) Distrust() { d.peers.Report(d.source, d.now(), peer.Failed) }
@@ -186,7 +190,9 @@ func (d *Delivery) Send(ctx context.Context, request *api.Request) (*api.Reply, 
 	if d.started != nil {
 		box, next, d.started = d.started, d.hedgeAt, nil
 	}
-	defer func() { d.doubtful, d.flying, d.objections = d.doubtful || len(d.flying) > 0, nil, objections{} }()
+	defer func() {
+		d.doubtful, d.flying, d.objections, d.arrived = d.doubtful || len(d.flying) > 0, nil, objections{}, box.progress().steps
+	}()
 	for deadline := d.deadline; ctx.Err() == nil; {
 		arrivals, more := box.take()
 		arrivals = d.forgetDropped(arrivals)

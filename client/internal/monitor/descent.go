@@ -9,7 +9,7 @@ import (
 // A busy log puts a descent off like any monitoring, so a call that only learns versions takes one only for a long backlog.
 func (v *visit) canDescend() bool {
 	t := v.here()
-	if t.Owner == nil || v.noDescent || v.Reserved() || v.needsPosition() {
+	if t.Owner == nil || v.noDescent || v.Reserved() || v.needsPosition() || v.narrow() {
 		return false
 	}
 	return v.task.goal == checkEntries || v.descended || v.search.Found != nil && v.search.Versions() > t.Versions()+mostAhead

@@ -48,6 +48,8 @@ type progress struct {
 	noDescent bool                     // it has called the request for a descent malformed
 	due       kt.Optional[kt.Position] // the last distinguished entry at the first head with which it was monitored
 	stalls    int                      // rounds in a row in which the log held something back
+	scouted   bool                     // it has answered a search that travelled without any versions: see narrow.go
+	light     int                      // rounds in a row whose new versions were small
 }
 
 // CatchUp returns the task of learning every version of a label in a log. With create, it first owns the label.
@@ -157,6 +159,11 @@ func (o *Owner) ask(r *Round, a *state.Account, learn, monitor bool) {
 		v.askClose(t.Owner)
 		return
 	}
+	if searches && v.scouts() {
+		v.scouted = true
+		v.askSearch(false)
+		return
+	}
 	// A search holds all that an ownership from the first entry begins with.
 	begins := searches && t.Owner == nil && !start.Set && !r.Basis.Closing
 	if searches {
@@ -173,7 +180,7 @@ func (o *Owner) ask(r *Round, a *state.Account, learn, monitor bool) {
 	}
 	// A new owner of a user's label does not know what to ask for until it has been initialised.
 	if learn && (t.Owner != nil || !start.Set || a.Reserved()) {
-		v.askVersions(t.Versions(), o.ahead(r, a, t))
+		v.askVersions(t.Versions(), v.narrowed(o.ahead(r, a, t)))
 		if t.Owner == nil && monitor {
 			v.askFirstMonitor(start)
 		}

@@ -223,6 +223,7 @@ func (q *nextVersions) verify(r *Round, reply *api.Reply) (_ *kt.View, err error
 
 func (q *nextVersions) judge(*Round) error {
 	q.v.learned = true
+	q.v.weigh(q.updated.Values)
 	return q.v.learn(q.updated)
 }
 

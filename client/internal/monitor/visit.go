@@ -24,6 +24,7 @@ type visit struct {
 	reach     reach
 	learned   bool   // some version was new
 	exhausted bool   // the log said that there are no more
+	weight    int    // the bytes of the values that it has had one entry at a time
 	unclimbed int    // how many pages of the owner's map have been asked about, and not answered
 	shown     uint64 // how many versions of a record a search in an earlier round has proven
 }
@@ -63,12 +64,18 @@ func (v *visit) apply(s *state.State, l *state.Log) {
 	if v.tombstone.Set {
 		state.RetractErasure(s, l.ID, v.Label, v.tombstone.Value)
 	}
+	if l.CutShort {
+		state.RetractForetold(s, v.notices)
+	}
 	for _, n := range v.notices {
 		s.TellOwner(v.Account, n)
 	}
 	state.SettleErasures(s, v.Account, v.marks...)
 	if len(v.notices) > 0 {
 		state.BoundChanges(s, v.Label)
+	}
+	if v.scouted && !v.task.scouted {
+		v.foretell(s)
 	}
 	if !v.Same(v.base) { // or it would overtake a round in another log for nothing
 		s.SetAccount(v.Account)

@@ -80,6 +80,9 @@ func (l *logRecord) codeLater(c *wire.Codec) {
 	if !ends(c) {
 		c.Bool(&l.AwaitsIndex)
 	}
+	if !ends(c) && (c.Reading() || l.CutShort) {
+		c.Bool(&l.CutShort)
+	}
 }
 
 // Code implements wire.Message. It leaves out the last fields while they are zero.

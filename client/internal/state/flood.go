@@ -38,3 +38,31 @@ func BoundChanges(s *State, label []byte) {
 	retract(s, func(n Notice) bool { return isCaveat(n) || isChange(n) && n.Serial <= through })
 	s.Notify(Notice{Log: first.Log, Label: label, Version: first.Version, Caveat: CaveatFlooded})
 }
+
+// SetCutShort stores [Progress.CutShort].
+func SetCutShort(s *State, log int, cut bool) {
+	if l := s.Logs[log]; l.CutShort != cut {
+		l.CutShort = cut
+		s.TouchLog(l)
+	}
+}
+
+// Foretell reports a label's current version ahead of the earlier ones, unless the app has yet to acknowledge that report.
+func Foretell(s *State, n Notice) {
+	if !slices.ContainsFunc(s.Notices, n.repeats) {
+		s.Notify(n)
+		BoundChanges(s, n.Label)
+	}
+}
+
+// RetractForetold drops the earlier reports of some versions, which are about to be reported in their order.
+func RetractForetold(s *State, news []Notice) {
+	retract(s, func(n Notice) bool { return slices.ContainsFunc(news, n.repeats) })
+}
+
+// repeats reports whether two notices are plain changes that give the same value for the same version.
+func (n Notice) repeats(other Notice) bool {
+	plain := func(n Notice) bool { return n.Lie == "" && n.Caveat == "" && !n.Erased && !n.Withheld }
+	return n.Version == other.Version && n.Log.ID == other.Log.ID && plain(n) && plain(other) &&
+		bytes.Equal(n.Label, other.Label) && bytes.Equal(n.Value, other.Value)
+}

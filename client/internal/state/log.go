@@ -60,7 +60,9 @@ type Progress struct {
 	SealExamined bool
 	// AwaitsIndex says that the last call to ask whether the log has an archive did not wait for the answer.
 	AwaitsIndex bool
-	Judged      Judged
+	// CutShort says that a long reply about an owned label has broken off, since monitoring last finished with the log.
+	CutShort bool
+	Judged   Judged
 }
 
 // Stranger is a verified response to a client with no view.
