@@ -200,7 +200,11 @@ func TestAStreamKeepsItsPlaceUntilItsReplyIsRead(t *testing.T) {
 	conn := must(dialer.NewClientConn(t.Context(), "http", r.address))
 	defer conn.Close()
 	for range requests {
-		defer must(conn.RoundTrip(must(http.NewRequest(http.MethodPost, "http://"+r.address+"/unknown", nil)))).Body.Close()
+		response, err := conn.RoundTrip(must(http.NewRequest(http.MethodPost, "http://"+r.address+"/unknown", nil)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer response.Body.Close()
 	}
 	if counted := r.connections.streams.Load(); counted != requests {
 		t.Errorf("%d of %d unread replies are counted", counted, requests)
