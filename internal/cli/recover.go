@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/gofrs/flock"
 	"github.com/spf13/cobra"
@@ -112,6 +113,21 @@ func (r *recovering) path(name string) string {
 
 func (r *recovering) run(ctx context.Context, f *deploy.Folder, _ []string) error {
 	r.folder = f
+	return adviseOnLimits(r.recover(ctx, f))
+}
+
+// adviseOnLimits replaces a failure that the machine's limits caused, since that would blame the copies and advise giving them up.
+func adviseOnLimits(err error) error {
+	for _, shortage := range []error{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM} {
+		if errors.Is(err, shortage) {
+			return fmt.Errorf("%w. That is a limit of this machine, and no fault of a copy, so give nothing up. Each partition of each copy takes about 6 descriptors and 4 mappings. "+
+				"Raise `ulimit -n`, which is %d, or vm.max_map_count, and run the same command again", shortage, host.Descriptors())
+		}
+	}
+	return err
+}
+
+func (r *recovering) recover(ctx context.Context, f *deploy.Folder) error {
 	job, err := r.parse(ctx)
 	if err := cmp.Or(err, deploy.CheckRecoveryKeys(f.Dir)); err != nil {
 		return err

@@ -216,10 +216,15 @@ func (r *Recovery) checkStopped(ctx context.Context, logs ...string) error {
 	sequencers := slices.DeleteFunc(r.Layout().Nodes(), func(n *layout.Node) bool { return n.Role != layout.Sequencer || !slices.Contains(logs, n.Log) })
 	return host.Each(r.Host, len(sequencers), len(sequencers), func(i int) error {
 		n := sequencers[i]
-		if _, err := protocol.SequencerStatus.Call(ctx, r.Net, n.Name, &rpc.None{}, witnessLimit); err == nil {
-			return api.Errorf(api.Invalid, "%s is running: stop every node of log %q but its witnesses first", n.Name, n.Log)
+		switch state, err := protocol.SequencerStatus.Call(ctx, r.Net, n.Name, &rpc.None{}, witnessLimit); {
+		case err != nil:
+			return nil
+		case state.Sealed:
+			return api.Errorf(api.Invalid, "%s is running, and log %q is sealed, but this recovery would end it before the seal, as it does with a backup from before then. "+
+				"To keep all of that log, stop the replicas of one of its cells, and give their data with --copy. "+
+				"Only to end it sooner, stop every node of it but its witnesses", n.Name, n.Log)
 		}
-		return nil
+		return api.Errorf(api.Invalid, "%s is running: stop every node of log %q but its witnesses first", n.Name, n.Log)
 	})
 }
 
