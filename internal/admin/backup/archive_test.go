@@ -21,6 +21,7 @@ import (
 	"keyferry.example/keyferry/kt/archive"
 	"keyferry.example/keyferry/kt/chain"
 	"keyferry.example/keyferry/kt/kttest"
+	"keyferry.example/keyferry/kt/tile"
 )
 
 // moveAndSeal ends the first log.
@@ -128,4 +129,43 @@ func TestALogOfWhichANoticeKeepsNothingNeedsNoArchive(t *testing.T) {
 			t.Errorf("with the log listed: %t, got %v", listed, err)
 		}
 	}
+}
+
+func TestAnArchiveShrinksOnlyOnceANoticeEndsItsLogSooner(t *testing.T) {
+	t.Parallel()
+	r, place := startRig(t, local.Shape{}), Folder(t.TempDir())
+	logs, dir := r.cluster.Layout().Logs, filepath.Join(r.cluster.Dir, deploy.ArchiveDir)
+	// A recovery writes the tiles when it fills the next log, and the notice in a later step.
+	endAt := func(size kt.Size) (publish func()) {
+		leaves := make([]byte, 32*size)
+		tree := tile.Builder{Emit: func(tile.Place, []kt.Hash) {}}
+		for range size {
+			tree.Append(kt.Hash{})
+		}
+		end := chain.End{Log: logs[0].ID(), Size: size, Root: tree.Finish()}
+		w := archive.NewEndedWriter(end.Log, end.Size, end.Root)
+		files := w.Add(leaves)
+		rest, _, err := w.Finish()
+		r.must(err)
+		for _, f := range append(files, rest...) {
+			r.must(durable.Save(filepath.Join(dir, f.Name), f.Content))
+		}
+		notice, err := (&chain.Notice{Number: 1, Ends: []chain.End{end}, Successor: chain.Successor{Configuration: logs[1].Configuration}}).Encode()
+		r.must(err)
+		return func() { r.must(durable.Save(filepath.Join(dir, archive.NoticeName), notice)) }
+	}
+	isWhole := func() {
+		t.Helper()
+		r.must(verifyArchive(t.Context(), r.open(place).manifest.archive(place), logs[0]))
+	}
+	endAt(600)()
+	r.backUp(r.job(), place)
+	publish := endAt(300)
+	if _, err := r.job().To(t.Context(), place); err == nil || !strings.Contains(err.Error(), "finish that first") {
+		t.Errorf("before the notice, the run gave %v", err)
+	}
+	isWhole()
+	publish()
+	r.backUp(r.job(), place)
+	isWhole()
 }

@@ -109,7 +109,7 @@ func (b *Backup) To(ctx context.Context, place Place) (*Summary, error) {
 		return nil, err
 	}
 	next := &manifest{began: kt.Timestamp(b.Host.Now().UnixMilli()), first: b.Layout().Logs[0].ID(), revision: b.Revision}
-	if err := cmp.Or(next.mayFollow(&r.last), b.checkGivenUp(&r.last), b.checkReplaced(&r.last)); err != nil {
+	if err := cmp.Or(next.mayFollow(&r.last), b.checkGivenUp(ctx, &r.last), b.checkReplaced(&r.last)); err != nil {
 		return nil, err
 	}
 	if refusal == nil {
@@ -162,7 +162,7 @@ func (m *manifest) mayFollow(last *manifest) error {
 }
 
 func (b *Backup) copyLogs(ctx context.Context, r *run, next *manifest) error {
-	mayLack := func(log *layout.Log) bool { return b.keepLeft(ctx, r, next, log) }
+	mayLack := func(log *layout.Log) bool { return b.keepEnded(ctx, r, next, log) }
 	sources, err := chooseHeads(ctx, store.Donors{Host: b.Host, Net: b.Net}, b.Layout(), cmp.Or(b.votersWait, patience), mayLack)
 	r.now = moment{next.began, clusterTime(ctx, b.Operator, sources)}
 	for _, s := range sources {

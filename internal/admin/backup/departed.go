@@ -33,12 +33,12 @@ func (b *Backup) hasDeparted(l *logCopy) bool {
 }
 
 // checkGivenUp refuses a name that gives up nothing yet, since a scheduled command that kept it would later delete unasked.
-func (b *Backup) checkGivenUp(last *manifest) error {
+func (b *Backup) checkGivenUp(ctx context.Context, last *manifest) error {
 	files := last.pieces()
 	for _, name := range b.GiveUp {
 		isLog := slices.ContainsFunc(last.logs, func(l logCopy) bool { return l.name == name && b.hasDeparted(&l) }) ||
 			slices.ContainsFunc(last.retainedLogs, func(l retainedLog) bool { return l.name == name })
-		if !isLog && (files[name] == nil || b.hasFile(name) && !b.contradicts(name, files[name])) {
+		if !isLog && (files[name] == nil || b.hasFile(name) && !b.contradicts(ctx, name, files[name])) {
 			return api.Errorf(api.Invalid, "%q cannot be given up: the backup has no such log without cells, and no such file that the operator's folder lacks or contradicts", name)
 		}
 	}
@@ -80,16 +80,24 @@ func (b *Backup) keepDeparted(ctx context.Context, r *run, next *manifest) error
 	return ctx.Err()
 }
 
-// keepLeft reports whether a log that is silent has retired, or been left by a recovery. If so, the run keeps any copy that it has, saves the rest, and fails.
-func (b *Backup) keepLeft(ctx context.Context, r *run, next *manifest, log *layout.Log) bool {
-	if !b.isLeftForGood(ctx, log) {
+// keepEnded reports whether a log that is silent has been sealed, or left by a recovery, so that later logs have its accounts.
+// If so, the run keeps any copy that it has, saves the rest, and fails. Nothing is deleted, so one later log's word is enough.
+func (b *Backup) keepEnded(ctx context.Context, r *run, next *manifest, log *layout.Log) bool {
+	last := r.last.log(log)
+	switch ending, _ := b.ending(ctx, log); {
+	case ending == operator.Abandoned, log.Retired, ending == operator.Ended && b.recordsRetirement(ctx, log):
+		r.flaws = append(r.flaws, api.Errorf(api.Unfinished, "log %q has retired or been recovered, and is stopped, so no erasure reaches the backup's copy of it. "+
+			"Take its nodes and cells out of the cluster file, as the last steps of both procedures say", log.Name))
+	case last != nil && last.head.Final:
+		r.flaws = append(r.flaws, api.Errorf(api.Unfinished, "its copy of the sealed log %q may keep erased values, since no replica of that log answers", log.Name))
+	case ending == operator.Ended:
+		r.flaws = append(r.flaws, api.Errorf(api.Unfinished, "it lacks the end of the sealed log %q, and any earlier copy may keep erased values, since no replica of that log answers", log.Name))
+	default:
 		return false
 	}
-	if last := r.last.log(log); last != nil && next.log(log) == nil {
+	if last != nil && next.log(log) == nil {
 		next.logs = append(next.logs, *last)
 	}
-	r.flaws = append(r.flaws, api.Errorf(api.Unfinished, "log %q has retired or been recovered, and is stopped, so no erasure reaches the backup's copy of it. "+
-		"Take its nodes and cells out of the cluster file, as the last steps of both procedures say", log.Name))
 	return true
 }
 
@@ -111,11 +119,16 @@ func (b *Backup) isLeftForGood(ctx context.Context, log *layout.Log) bool {
 	if log.Retired {
 		return true
 	}
-	later := slices.DeleteFunc(b.Layout().After(log.Name), func(l *layout.Log) bool { return len(l.Cells) == 0 })
 	// A silent log might hold its final head, and sleeping phones would then still need its receipt.
-	if ending, err := b.Ending(ctx, log, later); err == nil && ending == operator.Abandoned {
-		return true
-	}
+	ending, err := b.ending(ctx, log)
+	return err == nil && ending == operator.Abandoned || b.recordsRetirement(ctx, log)
+}
+
+func (b *Backup) ending(ctx context.Context, log *layout.Log) (operator.Ending, error) {
+	return b.Ending(ctx, log, slices.DeleteFunc(b.Layout().After(log.Name), func(l *layout.Log) bool { return len(l.Cells) == 0 }))
+}
+
+func (b *Backup) recordsRetirement(ctx context.Context, log *layout.Log) bool {
 	retired, _ := retire.Operator{Host: b.Host, Net: b.Net, Layout: b.Layout}.RecordsRetirement(ctx, log)
 	return retired
 }

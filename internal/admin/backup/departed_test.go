@@ -54,3 +54,18 @@ func TestTheLogThatTookOverIsSavedBesideTheOneThatDied(t *testing.T) {
 		t.Errorf("the run gave %v, and the backup has %+v", err, saved)
 	}
 }
+
+func TestTheLogThatTookOverIsSavedBesideTwoThatDied(t *testing.T) {
+	t.Parallel()
+	r, place := startRig(t, local.Shape{}), Folder(t.TempDir())
+	r.backUp(r.job(), place)
+	r.must(r.cluster.AddLog(t.Context()))
+	job, next := r.job(), r.cluster.Layout().Logs[2]
+	job.votersWait = time.Second
+	r.must(r.cluster.RunFrom(t.Context(), next.Name))
+	r.must(second(r.operator.Put(t.Context(), next.Name, protocol.Record, []protocol.Item{protocol.RecordItem(chain.TopicRecovery, next.ID(), []byte("a notice"))})))
+	_, err := job.To(t.Context(), place)
+	if saved := r.open(place).Summary().Logs; !api.Is(err, api.Unfinished) || len(saved) != 3 {
+		t.Errorf("the run gave %v, and the backup has %+v", err, saved)
+	}
+}

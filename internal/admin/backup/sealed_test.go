@@ -63,3 +63,23 @@ func TestTheRunningLogIsSavedThoughASealedLogsReplicasRefuseEveryCall(t *testing
 		t.Errorf("the run gave %v, and must keep the sealed log and save the other", err)
 	}
 }
+
+func TestTheRunningLogIsSavedWhileASealedOneIsDown(t *testing.T) {
+	t.Parallel()
+	r, unsealed, sealed := startRig(t, local.Shape{}), Folder(t.TempDir()), Folder(t.TempDir())
+	r.backUp(r.job(), unsealed)
+	r.moveAndSeal()
+	r.backUp(r.job(), sealed)
+	r.add(1)
+	r.must(r.cluster.Kill("old-a-1"))
+	for place, logs := range map[Folder]int{Folder(t.TempDir()): 1, unsealed: 2, sealed: 2} {
+		job := r.job()
+		job.votersWait = time.Second
+		if _, err := job.To(t.Context(), place); !api.Is(err, api.Unfinished) || !strings.Contains(err.Error(), `the sealed log "old"`) {
+			t.Fatalf("the run gave %v", err)
+		}
+		if saved := r.open(place).Summary().Logs; len(saved) != logs || logs == 2 && !maps.Equal(r.accounts(place), r.want) {
+			t.Errorf("the backup lacks a log or an account: %+v", saved)
+		}
+	}
+}
