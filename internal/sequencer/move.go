@@ -28,6 +28,9 @@ func (l *leader) amend(ctx context.Context, a *protocol.Amendment) (*rpc.None, e
 	if err != nil {
 		return nil, err
 	}
+	if a.Paused != nil && *a.Paused {
+		l.padTo.Store(0) // a seal that is still running asks again
+	}
 	return l.steer(ctx, new(a.Apply(now.Plan)))
 }
 

@@ -103,3 +103,22 @@ func TestPaddingSeeds(t *testing.T) {
 		})
 	}
 }
+
+func TestAPauseStopsThePaddingOfAnInterruptedSeal(t *testing.T) {
+	c := start(t, 1, shape{logs: 2, sequencers: 1, cells: []int{1}, bits: 2})
+	c.Sleep(2 * time.Second)
+	c.declareAMove()
+	growth := func() kt.Size {
+		c.Sleep(2 * time.Second)
+		before := c.oracle.last["old"]
+		c.Sleep(2 * time.Second)
+		return c.oracle.last["old"] - before
+	}
+	usual := growth()
+	c.must(c.padTo(60_000))
+	padding := growth()
+	c.must(c.operator.Pause(ctx, "old"))
+	if paused := growth(); padding <= 2*usual || paused > usual+1 {
+		t.Errorf("the log grew by %d entries, by %d with padding, and by %d after the pause", usual, padding, paused)
+	}
+}
