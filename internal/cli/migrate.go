@@ -14,6 +14,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/operator"
+	"keyferry.example/keyferry/internal/retire"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -92,7 +93,14 @@ func (a *app) migrateCommand() *cobra.Command {
 		if err := f.CheckCurrent(ctx, deploy.MostSequencers); err != nil {
 			return err
 		}
-		return a.seal(ctx, operatorOf(f), log, now, f.AddPin)
+		if err := a.seal(ctx, operatorOf(f), log, now, f.AddPin); err != nil {
+			return err
+		}
+		keeper := retire.Operator{Host: host.OS{}, Net: f.Net(), Layout: f.Layout, Seals: deploy.SealsFolder(f.Dir)}
+		if err := keeper.KeepSeal(ctx, f.Layout().Log(log)); err != nil { // the seal stands, so the command has not failed
+			fmt.Fprintf(a.log, "keyferry: the proof of the seal could not be kept, so run this again: %v\n", err)
+		}
+		return nil
 	})
 	// This skips the waits for both logs' lookup servers. It is off because the seal sends every phone to them at once. Use
 	// it if one of them is down for good, or in a drill. See journal/no-key-on-an-unconfirmed-seal.md.

@@ -46,7 +46,7 @@ func (a *app) retiring(check need, cmd *cobra.Command, run func(context.Context,
 		shown := a.progress("")
 		defer shown.Done()
 		o := retire.Operator{Host: host.OS{}, Net: f.Net(), Layout: f.Layout, Key: key, Trial: f.BeganAsTrial() && local.Is(f.Dir), Uncounted: f.MayHaveLostCohorts(log), Progress: shown.Step}
-		o.Notices, o.Archive = append(shipped.Earlier, shipped.Notice), f.Archive()
+		o.Notices, o.Archive, o.Seals = append(shipped.Earlier, shipped.Notice), f.Archive(), deploy.SealsFolder(f.Dir)
 		return run(ctx, retirement{o, shown, f, cmd, log.Name, args})
 	})
 	return a.dirFlag(cmd)

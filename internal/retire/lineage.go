@@ -3,8 +3,10 @@ package retire
 import (
 	"cmp"
 	"context"
+	"os"
 
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/archive"
 	"keyferry.example/keyferry/kt/chain"
 	"keyferry.example/keyferry/kt/receipt"
@@ -30,11 +32,25 @@ func (d *retirement) writeLineage(ctx context.Context, out folder) error {
 	return nil
 }
 
-// findSeal returns the kept proof of a log's seal, from its archive or its replicas. It returns nil if neither has one, as for an abandoned log.
+// KeepSeal saves the proof of a log's seal in Seals. Nothing else would lead an app's bundle past that log if its data were lost.
+func (o Operator) KeepSeal(ctx context.Context, log *layout.Log) error {
+	seal, err := o.prove(ctx, log, log, chain.TopicSealed)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(folder(o.Seals).put(receipt.SealFile(log.ID()), seal[0]), folder(o.Seals).sync("."))
+}
+
+// findSeal returns the kept proof of a log's seal, from its archive, from Seals or from its replicas. It returns nil if none has one, as for an abandoned log.
 func (d *retirement) findSeal(ctx context.Context, log *layout.Log) []byte {
 	if d.Archive != nil {
 		if archived, err := archive.Open(ctx, d.Archive, log.Config()); err == nil {
 			return archived.Seal
+		}
+	}
+	if d.Seals != "" {
+		if seal, err := os.ReadFile(folder(d.Seals).path(receipt.SealFile(log.ID()))); err == nil && isSeal(log, seal) {
+			return seal
 		}
 	}
 	if len(log.Cells) > 0 {
@@ -43,4 +59,12 @@ func (d *retirement) findSeal(ctx context.Context, log *layout.Log) []byte {
 		}
 	}
 	return nil
+}
+
+func isSeal(log *layout.Log, proof []byte) bool {
+	verifier, err := kt.NewVerifier(log.Config(), nil)
+	if err == nil {
+		_, _, err = chain.ReadKeptSeal(verifier, proof)
+	}
+	return err == nil
 }

@@ -22,5 +22,6 @@ func (o Operator) GiveUp(ctx context.Context, log, dir string) error {
 	if err != nil {
 		return err
 	}
-	return cmp.Or(folder(dir).put(receipt.LossFile, receipt.LossProof(d.log.ID(), d.home.ID(), proofs[0])), folder(dir).sync("."))
+	out, recorder := folder(dir), &retirement{Operator: o, log: d.home}
+	return cmp.Or(recorder.writeLineage(ctx, out), out.put(receipt.LossFile, receipt.LossProof(d.log.ID(), d.home.ID(), proofs[0])), out.sync("."))
 }

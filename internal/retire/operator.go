@@ -39,6 +39,8 @@ type Operator struct {
 	// Notices has the published notices, and Archive, unless it is nil, reads the earlier logs' archives. A receipt's folder takes both along.
 	Notices [][]byte
 	Archive archive.Fetch
+	// Seals, unless it is empty, is the folder in which KeepSeal saves.
+	Seals string
 	// Progress, unless it is nil, is told how far each long step has come. A total of zero is
 	// unknown. A step with no measure at all is reported once, with two zeros.
 	Progress func(step string, done, total uint64)

@@ -66,7 +66,7 @@ type RecordedLoss struct {
 	Head kt.SignedRoot // a head of that log which holds it
 }
 
-// VerifyLoss checks the LossFile of a log's folder. The recording log must be among those that are trusted.
+// VerifyLoss checks the LossFile of a log's folder. The recording log must be trusted, or be one to which the folder's seals and notices lead.
 func (t Trust) VerifyLoss(files fs.FS) (*RecordedLoss, error) {
 	proof, err := readSmall(files, LossFile)
 	if err != nil {
@@ -77,7 +77,7 @@ func (t Trust) VerifyLoss(files fs.FS) (*RecordedLoss, error) {
 	if !readMagic(&in, lossProofMagic) || !in.CopyBytes(log[:]) || !in.CopyBytes(r.In[:]) {
 		return nil, invalid("the proof of the loss is malformed")
 	}
-	recorder, err := verifierFor(r.In, t.Configs)
+	recorder, err := verifierFor(r.In, t.extended(files).Configs)
 	if err != nil {
 		return nil, err
 	}

@@ -25,3 +25,6 @@ func (f *Folder) BeganAsTrial() bool { return f.config.Load().keys.Trial }
 
 // ReceiptFolder returns where an operator's folder has a log's receipt, or the proof of its loss.
 func ReceiptFolder(dir, log string) string { return filepath.Join(dir, "receipts", log) }
+
+// SealsFolder keeps the proof of each log's seal, for the folders of receipts and losses.
+func SealsFolder(dir string) string { return ReceiptFolder(dir, "") }

@@ -129,6 +129,11 @@ func (d *deployment) recordLosses(before *layout.Cluster) error {
 		if ending, _ := r.ending(ctx, log); ending == operator.Abandoned { // silence takes the safe branch
 			continue
 		}
+		shipped, err := ReadRecovery(d.dir)
+		if err != nil {
+			return err
+		}
+		o.Notices, o.Archive, o.Seals = append(shipped.Earlier, shipped.Notice), d.running.Archive(), SealsFolder(d.dir)
 		if err := o.GiveUp(ctx, log.Name, ReceiptFolder(d.dir, log.Name)); err != nil {
 			return fmt.Errorf("log %q may go only once the newest log has recorded its loss, so the folder was not changed: %w", log.Name, err)
 		}
@@ -184,8 +189,8 @@ func (r release) check(ctx context.Context, log *layout.Log) error {
 		return r.checkLost(ctx, log)
 	case ending == operator.Ended:
 		err := r.withoutLeavers(log).checkRetired(ctx, log)
-		if err != nil {
-			err = r.checkRetired(ctx, log)
+		if err != nil && r.checkRetired(ctx, log) == nil { // the silence of a log that leaves must not hide the way on
+			err = nil
 		}
 		if err == nil {
 			err = r.checkArchive(ctx, log)
