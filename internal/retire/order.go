@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/kt/chain"
 )
 
 // Logs retire oldest first. A log's receipt is proved through the seal of every log between it and
@@ -30,11 +31,49 @@ func (o Operator) hasRetired(ctx context.Context, log *layout.Log) (bool, error)
 
 // RecordsRetirement reports whether a later log that still has cells says that a log has retired.
 func (o Operator) RecordsRetirement(ctx context.Context, log *layout.Log) (retired bool, err error) {
-	err = o.retiredSeries(log).read(ctx, func([]byte) error {
+	s := o.retiredSeries(log)
+	err = s.read(ctx, func([]byte) error {
 		retired = true
 		return nil
 	})
-	return retired, err
+	if err == nil || retired {
+		return retired, err
+	}
+	for _, later := range o.Layout().After(s.in) { // a sealed log that is silent must not hide their word
+		if len(later.Cells) == 0 {
+			continue
+		}
+		if record, _ := o.read(ctx, later, o.retiredSeries(log).label(0)); record != nil {
+			return true, nil
+		}
+	}
+	return false, err
+}
+
+// Step is a part of a sealed log's retirement.
+type Step int
+
+// The steps, in order.
+const (
+	Freezing Step = iota
+	Closing
+	Exporting
+	Leaving
+)
+
+// NextStep returns the first that the later logs do not show as done.
+func (o Operator) NextStep(ctx context.Context, log string) (Step, error) {
+	d, err := o.open(ctx, log)
+	switch {
+	case err != nil, !d.has(chain.TopicEnrolment):
+		return Freezing, err
+	case !d.has(chain.TopicReceipt):
+		return Closing, nil
+	}
+	if retired, err := o.RecordsRetirement(ctx, d.log); !retired {
+		return Exporting, err
+	}
+	return Leaving, nil
 }
 
 // awaitedEarlier returns a blocker if the log before this one still has nodes and has not retired.

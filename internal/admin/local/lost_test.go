@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -12,6 +13,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/platform/durable"
+	"keyferry.example/keyferry/internal/retire"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt/chain"
 	"keyferry.example/keyferry/kt/receipt"
@@ -97,4 +99,49 @@ func TestASealedLogThatARecoveryLeftStaysWhileAnEarlierOneNeedsIt(t *testing.T) 
 		t.Fatalf("init gave %v", err)
 	}
 	r.must(deploy.Init(r.Dir, spec, deploy.Options{AskNodes: true, Lost: []string{middle.Name}}))
+}
+
+func TestInitNamesAWayOnForASealedLogThatDiedWithItsAbandonedSuccessor(t *testing.T) {
+	r := up(t, local.Shape{Cells: 1})
+	o := operator.Operator{Host: host.OS{}, Net: r.Net(), Layout: r.Layout}
+	r.must(r.AddLog(t.Context()))
+	r.change(func(l *deploy.LogSpec) { l.Movers = []*deploy.NodeSpec{{Name: "ferry"}} })
+	r.must(o.Start(t.Context(), "old", operator.Pace{}))
+	must(o.Await(t.Context(), "old", func(operator.Progress) {}))
+	must(o.SealNow(t.Context(), "old"))
+	r.must(r.AddLog(t.Context()))
+	r.settle()
+	logs := r.Layout().Logs
+	final := must(o.Read(t.Context(), "new", chain.TopicFinal.Label(logs[0].ID())))
+	must(o.Put(t.Context(), logs[2].Name, protocol.Record, []protocol.Item{ // as a recovery does
+		protocol.RecordItem(chain.TopicFinal, logs[0].ID(), final), protocol.RecordItem(chain.TopicRecovery, logs[2].ID(), []byte("a notice")),
+	}))
+	spec := must(deploy.ReadSpec(filepath.Join(r.Dir, "local.toml")))
+	for i, l := range spec.Logs[:2] {
+		for _, n := range logs[i].Replicas() {
+			r.must(r.Kill(n.Name))
+		}
+		l.Sealed, l.Sequencers, l.Cells, l.Movers, l.Witnesses = true, nil, nil, nil, nil
+	}
+	if err := deploy.Init(r.Dir, spec, deploy.Options{AskNodes: true}); err == nil || !strings.Contains(err.Error(), "--lost old") {
+		t.Fatalf("init gave %v", err)
+	}
+	r.must(deploy.Init(r.Dir, spec, deploy.Options{AskNodes: true, Lost: []string{"old"}}))
+}
+
+func TestALogThatIsDownDoesNotHideALaterOnesWordOfARetirement(t *testing.T) {
+	r := up(t, local.Shape{Cells: 1})
+	r.must(r.AddLog(t.Context()))
+	r.must(r.AddLog(t.Context()))
+	r.settle()
+	logs := r.Layout().Logs
+	label := slices.Concat([]byte(protocol.RegistrarPrefix+"retired-1/"), new(logs[0].ID())[:], make([]byte, 4))
+	record := protocol.Item{Label: label, Value: chain.Value{Kind: chain.KindRecord, Bytes: []byte("retired")}.Encode()}
+	must(operator.Operator{Host: host.OS{}, Net: r.Net(), Layout: r.Layout}.Put(t.Context(), logs[2].Name, protocol.Record, []protocol.Item{record}))
+	for _, n := range logs[1].Replicas() {
+		r.must(r.Kill(n.Name))
+	}
+	if retired, err := (retire.Operator{Host: host.OS{}, Net: r.Net(), Layout: r.Layout}).RecordsRetirement(t.Context(), logs[0]); !retired {
+		t.Errorf("the log does not count as retired: %v", err)
+	}
 }

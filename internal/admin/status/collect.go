@@ -16,6 +16,7 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/operator"
+	"keyferry.example/keyferry/internal/retire"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
@@ -95,6 +96,8 @@ type Log struct {
 	unheard       []string  // the servers that have yet to acknowledge its move's horizon
 	unreached     bool      // it answers at no URL that phones are given
 	watchedSince  time.Time // by the replica that made Room's forecast
+
+	retiring retire.Step
 }
 
 // Node is one process, or one log's instance in a shared lookup server.
@@ -160,6 +163,7 @@ func Collect(ctx context.Context, net rpc.Network, cluster *layout.Cluster) *Rep
 		return nil
 	})
 	r.checkEndings(ctx, o)
+	r.noteRetirements(ctx, o)
 	r.checkClosures(ctx, net)
 	r.checkReach(ctx, net)
 	for _, l := range r.Logs {

@@ -1,13 +1,16 @@
 package status
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
 
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/operator"
+	"keyferry.example/keyferry/internal/retire"
 )
 
 // stageOf names the state of a move, in a few words for the page and as the end of a sentence for the commands.
@@ -73,6 +76,21 @@ func (r *Report) holdUp(log string, p *operator.Progress) Trouble {
 // stuck begins the obstacle of a move that stands still for no known reason.
 const stuck = "no label has moved for "
 
+// noteRetirements finds how far each sealed log's has come. Every step is safe to repeat, so silence counts as the earliest.
+func (r *Report) noteRetirements(ctx context.Context, o operator.Operator) {
+	if r.Logs[len(r.Logs)-1].Outage != "" {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	_ = host.Each(o.Host, len(r.Logs), len(r.Logs), func(i int) (err error) {
+		if l := r.Logs[i]; l.Move != nil && l.Move.Sealed {
+			l.retiring, err = retire.Operator{Host: o.Host, Net: o.Net, Layout: o.Layout}.NextStep(ctx, l.Name)
+		}
+		return err
+	})
+}
+
 // nextStep says what the operator does next about the move out of a log. It is empty if there is none.
 func (r *Report) nextStep(log string, p *operator.Progress) string {
 	logs := r.cluster.Logs
@@ -83,6 +101,12 @@ func (r *Report) nextStep(log string, p *operator.Progress) string {
 	switch dead := r.deadLeaseholders(log); {
 	case p == nil:
 		return ""
+	case p.Sealed && r.Log(log).retiring == retire.Leaving:
+		return "Publish the archive, and then take the log's nodes and cells out of the cluster file."
+	case p.Sealed && r.Log(log).retiring == retire.Exporting:
+		return "Run " + command("retire") + "."
+	case p.Sealed && r.Log(log).retiring == retire.Closing:
+		return fmt.Sprintf("Wait until the devices have closed the log. Then run %s and %s.", command("receipt record"), command("retire"))
 	case p.Sealed:
 		return fmt.Sprintf("Run %s, and wait until the devices have closed the log. Then run %s and %s.", command("cohort freeze"), command("receipt record"), command("retire"))
 	case !p.Declared:
