@@ -109,7 +109,7 @@ func (b *Backup) To(ctx context.Context, place Place) (*Summary, error) {
 		return nil, err
 	}
 	next := &manifest{began: kt.Timestamp(b.Host.Now().UnixMilli()), first: b.Layout().Logs[0].ID(), revision: b.Revision}
-	if err := cmp.Or(next.mayFollow(&r.last), b.checkGivenUp(ctx, &r.last), b.checkReplaced(&r.last)); err != nil {
+	if err := cmp.Or(next.mayFollow(&r.last), b.checkGivenUp(&r.last), b.checkReplaced(&r.last)); err != nil {
 		return nil, err
 	}
 	if refusal == nil {

@@ -33,12 +33,12 @@ func (b *Backup) hasDeparted(l *logCopy) bool {
 }
 
 // checkGivenUp refuses a name that gives up nothing yet, since a scheduled command that kept it would later delete unasked.
-func (b *Backup) checkGivenUp(ctx context.Context, last *manifest) error {
+func (b *Backup) checkGivenUp(last *manifest) error {
 	files := last.pieces()
 	for _, name := range b.GiveUp {
 		isLog := slices.ContainsFunc(last.logs, func(l logCopy) bool { return l.name == name && b.hasDeparted(&l) }) ||
 			slices.ContainsFunc(last.retainedLogs, func(l retainedLog) bool { return l.name == name })
-		if !isLog && (files[name] == nil || b.hasFile(name) && !b.contradicts(ctx, name, files[name])) {
+		if !isLog && (files[name] == nil || b.hasFile(name) && !b.contradicts(name, files[name])) {
 			return api.Errorf(api.Invalid, "%q cannot be given up: the backup has no such log without cells, and no such file that the operator's folder lacks or contradicts", name)
 		}
 	}

@@ -49,15 +49,17 @@ func (b *Backup) hasFile(name string) bool {
 }
 
 // contradicts reports whether the folder's copy of a file of a log's archive does not begin with the backup's.
-// One of the two is then damaged, unless a recovery has ended the log sooner, in which case the folder's archive verifies.
-func (b *Backup) contradicts(ctx context.Context, name string, last []object) bool {
+// One of the two is then damaged, unless a recovery has ended the log sooner.
+func (b *Backup) contradicts(name string, last []object) bool {
 	if !strings.HasPrefix(path.Dir(name), deploy.ArchiveDir+"/") || len(last) != 1 {
 		return false
 	}
 	content, err := fs.ReadFile(os.DirFS(b.Dir), name)
-	if err != nil || last[0].holds(content[:min(int64(len(content)), last[0].Length)]) {
-		return false
-	}
+	return err == nil && !last[0].holds(content[:min(int64(len(content)), last[0].Length)])
+}
+
+// isOfWholeArchive reports whether a file is part of a log's archive that verifies as the folder has it.
+func (b *Backup) isOfWholeArchive(ctx context.Context, name string) bool {
 	own := archive.FS(os.DirFS(filepath.Join(b.Dir, deploy.ArchiveDir)))
 	return !slices.ContainsFunc(b.Layout().Logs, func(log *layout.Log) bool {
 		return strings.HasPrefix(name, fmt.Sprintf("%s/%x/", deploy.ArchiveDir, log.ID())) && verifyArchive(ctx, own, log) == nil
@@ -87,7 +89,7 @@ func (b *Backup) copyFiles(ctx context.Context, r *run, next *manifest) error {
 			} else if err != nil || entry.IsDir() || !isBackedUp(name) {
 				return err
 			}
-			if !slices.Contains(b.GiveUp, name) && b.contradicts(ctx, name, last[name]) && r.mayKeep(ctx, last[name]...) {
+			if !slices.Contains(b.GiveUp, name) && b.contradicts(name, last[name]) && !b.isOfWholeArchive(ctx, name) && r.mayKeep(ctx, last[name]...) {
 				files[name] = last[name]
 				r.flaws = append(r.flaws, fmt.Errorf("%s has changed in the operator's folder, so the earlier copy was kept. If a recovery is under way, finish that first. "+
 					"Otherwise put the copy back with `keyferry backup unpack`, or back up with --give-up %[1]s", name))
