@@ -61,7 +61,7 @@ func (b *Backup) contradicts(name string, last []object) bool {
 // isOfWholeArchive reports whether a file is part of a log's archive that verifies as the folder has it.
 func (b *Backup) isOfWholeArchive(ctx context.Context, name string) bool {
 	own := archive.FS(os.DirFS(filepath.Join(b.Dir, deploy.ArchiveDir)))
-	return !slices.ContainsFunc(b.Layout().Logs, func(log *layout.Log) bool {
+	return slices.ContainsFunc(b.Layout().Logs, func(log *layout.Log) bool {
 		return strings.HasPrefix(name, fmt.Sprintf("%s/%x/", deploy.ArchiveDir, log.ID())) && verifyArchive(ctx, own, log) == nil
 	})
 }
