@@ -160,6 +160,7 @@ func (l *leader) clear(ctx context.Context, now *view) (err error) {
 	if formerVoters {
 		cleared = g.Cleared
 	}
+	cleared = max(cleared, now.Leases.Forewarned())
 	if horizon := nextHorizon(&now.Snapshot, log.Period); horizon > g.Horizon || cleared > g.Cleared {
 		_, err = l.propose(ctx, &state.Clear{Horizon: horizon, Cleared: cleared, Voters: g.Voters.Serial})
 	}

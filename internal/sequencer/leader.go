@@ -47,6 +47,7 @@ type leader struct {
 	clearing      clearing
 	amending      *host.Slots   // one, so that each amendment sees the one before
 	padTo         atomic.Uint64 // the size that the operator wants reached before the seal
+	forewarned    atomic.Uint64 // the furthest fence that this leader has begun to tell the voters of
 	// foretold is a signed head that was shown to this leader while it awaited the head of that size.
 	foretold atomic.Pointer[kt.SignedRoot]
 
@@ -117,7 +118,7 @@ func (l *leader) endEpoch(ctx context.Context) error {
 	if err := host.Sleep(ctx, h, l.due-h.Uptime()); err != nil {
 		return err
 	}
-	if err := l.recordVoters(ctx, l.env.Log()); err != nil { // between epochs, no frozen label has to be cleared again
+	if err := l.recordVoters(ctx, l.env.Log()); err != nil { // first, since only the recorded voters can be forewarned
 		return err
 	}
 	log, now, uptime := l.env.Log(), l.machine.view(), h.Uptime()
@@ -128,6 +129,7 @@ func (l *leader) endEpoch(ctx context.Context) error {
 	end := &state.End{Position: now.Open(), Timestamp: timestamp, Leases: state.Leases{Idle: log.IdleLease}}
 	limit := min(l.holds.lowest(uptime), l.fenceLimit(now))
 	end.Announced, end.Fenced = l.machine.pacer.next(uptime, &now.Snapshot, log.Period, uptime-l.ended, limit)
+	l.forewarn(ctx, now, log, end)
 	if _, err := l.propose(ctx, l.withPadding(now, end)); err != nil {
 		return err
 	}

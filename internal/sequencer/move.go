@@ -83,7 +83,7 @@ func (l *leader) lease(ctx context.Context, q *protocol.Renewal) (*protocol.Prom
 	}
 	// A longer lease in the layout counts once it is committed, and so known to every later leader.
 	promise := &protocol.Promise{
-		Size: now.Frontier.Size, Fenced: now.Move().Marks.Fenced, TokenKeys: l.env.TokenKeys.Get(),
+		Size: now.Frontier.Size, Fenced: l.fenceForLeases(now), TokenKeys: l.env.TokenKeys.Get(),
 		Horizon: now.Clearing.Horizon, Voters: now.Clearing.Voters, Duration: min(l.env.Log().IdleLease, now.Leases.Idle),
 	}
 	if now.Head != nil {

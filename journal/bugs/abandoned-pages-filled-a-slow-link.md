@@ -23,7 +23,7 @@ The full link may be the replica's. So a mover keeps a late page, and then prefe
 | Cancel a call that is given up | A new kind of frame needs a new protocol name, and a page that takes longer than the limit would still never arrive. |
 | Mark every call | A lookup's calls must leave a slow link for another replica. |
 
-**Figures,** on real processes with the tester's scripts. The move ends in 64 s, with the link at 96% both ways. The backfill ends in 86 s, and is sent 30 MB for 29 MB on disk.
+**Figures,** on real processes with the tester's scripts. The move ends in 64 s, with the link at 96% both ways. The auditor is level 20 s after its return. The backfill ends in 86 s, and is sent 30 MB for 29 MB on disk.
 
 **Cost.** Two readings of the clock for each frame that arrives in pieces, and each write of over 16 KiB, between nodes. An edge's pipeline does not pay it.
 The simulated network has no bandwidth, so no seed covers this.

@@ -79,19 +79,26 @@ func (m *EndAndPad) apply(s *State) Outcome {
 // nextMarks holds the marks to the plan as it is now, which the leader may not have seen.
 func (s *State) nextMarks(m *End) epoch.Marks {
 	marks := s.Last().Marks
-	marks.Successor, marks.Swept = s.Plan.Successor, slices.Min(s.Swept)
+	marks.Successor, marks.Swept, marks.Fenced = s.Plan.Successor, slices.Min(s.Swept), s.NextFence(m.Fenced)
 	if s.Declared() && !s.Plan.Paused {
-		fenced := min(m.Fenced, marks.Announced, s.Plan.Until)
-		if s.Clearing.Started {
-			fenced = min(fenced, s.Clearing.Cleared)
-		}
-		marks.Fenced = max(marks.Fenced, fenced)
 		marks.Announced = max(marks.Announced, min(m.Announced, s.Plan.Until))
 	}
 	if s.open.final {
 		marks.Swept = epoch.EndRank
 	}
 	return marks
+}
+
+// NextFence returns the fence that an epoch gets if it ends now, and asks for some rank.
+func (s *Snapshot) NextFence(asked epoch.Rank) epoch.Rank {
+	marks := s.Last().Marks
+	if !s.Declared() || s.Plan.Paused {
+		return marks.Fenced
+	}
+	if s.Clearing.Started {
+		asked = min(asked, s.Clearing.Cleared)
+	}
+	return max(marks.Fenced, min(asked, marks.Announced, s.Plan.Until))
 }
 
 // Roots gives the pending epoch its head, from the states that the voting cells agreed on.

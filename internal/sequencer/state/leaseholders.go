@@ -195,7 +195,8 @@ func (m *Release) apply(s *State) Outcome {
 }
 
 // ChangeVoters must precede the first head for which other replicas, or other processes of them, have voted. Most of the former voters know the
-// fence of the latest head, and may never hear of a later one. So the ranks above it must be cleared again.
+// fence of the latest head, and may never hear of a later one. So the ranks above it must be cleared again, which for
+// those below Leases.Forewarned needs no acknowledgement.
 type ChangeVoters struct {
 	Digest       uint64
 	Incarnations []incarnation.ID // of the voting replicas, in the layout's order

@@ -50,8 +50,20 @@ type Snapshot struct {
 // Leases are the durations of a lease.
 type Leases struct {
 	Idle time.Duration
-	// Move is all that a leader of release 0.6.1 waits out in a move. Only such a leader sets it.
+	// Move is all that a leader of release 0.6.1 waits out in a move. Only such a leader sets it to a duration.
+	// Release 0.7.0 keeps its greatest value, and once clearing has started never uses it. So it then holds what Forewarn stores.
 	Move time.Duration
+}
+
+// forewarnedBase is longer than any lease.
+const forewarnedBase = 1 << 62
+
+// Forewarn records that most voters of each partition have been told of a fence, which the leaseholders have cleared.
+func (l *Leases) Forewarn(fence epoch.Rank) { l.Move = forewarnedBase + time.Duration(fence) }
+
+// Forewarned returns the furthest such fence. No change of voters puts the ranks below it in doubt.
+func (l *Leases) Forewarned() epoch.Rank {
+	return epoch.Rank(max(l.Move, forewarnedBase) - forewarnedBase)
 }
 
 // State is a log's replicated state. It changes only through Apply.

@@ -119,6 +119,7 @@ func (f *Follower) Relay(mux *rpc.Mux) {
 	protocol.Renew.HandleFrom(mux, f.Leases.Relay)
 	protocol.SealedLease.Handle(mux, f.Leases.RelaySealed)
 	protocol.ReadFence.Handle(mux, f.Leases.ServeFence)
+	protocol.Forewarn.Handle(mux, f.Leases.ServeForewarning)
 	protocol.ReadTip.Handle(mux, f.serveTip)
 	protocol.Extend.Handle(mux, f.serveExtension)
 	protocol.Retract.Handle(mux, f.serveRetract)

@@ -11,6 +11,7 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/serve/cell"
+	"keyferry.example/keyferry/internal/transport/incarnation"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
@@ -191,6 +192,12 @@ func (k *Keeper) ServeFence(context.Context, *rpc.None) (*protocol.VotersFence, 
 		return nil, errNoWord
 	}
 	return word, nil
+}
+
+// ServeForewarning implements protocol.Forewarn.
+func (k *Keeper) ServeForewarning(_ context.Context, fence *epoch.Rank) (*incarnation.ID, error) {
+	k.update(func(s *state) { s.fenced = max(s.fenced, *fence) })
+	return new(k.server.Incarnation()), nil
 }
 
 // pollVoters returns the states of the first majority to answer, of one partition's holders.

@@ -63,6 +63,9 @@ var Clearing = []Bug{
 	{"unrecorded-voters", []Edit{
 		{"internal/sequencer/voters.go", "g.Started && change.Changes(g)", "false && change.Changes(g)"},
 	}},
+	{"ignored-forewarning", []Edit{
+		{"internal/serve/lease/fence.go", "max(s.fenced, *fence)", "max(s.fenced, 0)"},
+	}},
 	{"outvoted-phone", []Edit{
 		{"internal/serve/lease/decide.go", "return sent.IsZero() || ", "return true || "},
 	}},

@@ -30,6 +30,7 @@ var symptoms = map[string]*regexp.Regexp{
 	"ignored-horizon":           oldValue,
 	"unenrolled-leaseholder":    oldValue,
 	"unrecorded-voters":         oldValue,
+	"ignored-forewarning":       oldValue,
 	"outvoted-phone":            oldValue,
 	"forgotten-server":          oldValue,
 
@@ -83,7 +84,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			case lateRow:
 				run = "^TestPublishSeeds$"
 			case oldValue:
-				run = "^Test(ThawedSeeds|EarlierMachineSeeds|ReplacedFrozenSeeds|RemovedAndReseededSeeds|AMoveWaitsFor.*|FormerVoters.*)$"
+				run = "^Test(ThawedSeeds|EarlierMachineSeeds|ForewarnedSeeds|ReplacedFrozenSeeds|RemovedAndReseededSeeds|AMoveWaitsFor.*|FormerVoters.*)$"
 			case revivedValue:
 				run = "^TestHurriedLabelSeeds$"
 			case mixedVolumes:

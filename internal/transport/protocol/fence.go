@@ -1,8 +1,10 @@
 package protocol
 
 import (
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/platform/wire"
+	"keyferry.example/keyferry/internal/transport/incarnation"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
 )
@@ -25,6 +27,9 @@ func (f *Fence) Code(c *wire.Codec) {
 
 // ReadFence asks a voting replica where the fence is. It fails unless the replica's word counts.
 var ReadFence = rpc.Method[rpc.None, VotersFence]{Name: "read-fence", Callers: followers}
+
+// Forewarn has a voting replica name no lower fence from now on. It returns the ID under which that process has joined, or zero.
+var Forewarn = rpc.Method[epoch.Rank, incarnation.ID]{Name: "forewarn", Callers: []layout.Role{layout.Sequencer}}
 
 // VotersFence is one voting replica's word on the fence.
 type VotersFence struct {

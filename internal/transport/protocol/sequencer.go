@@ -161,7 +161,7 @@ func (p *PullRequest) Select(feed *epoch.Feed) {
 type Promise struct {
 	// Size is the size of the latest head that could have been signed.
 	Size kt.Size
-	// Fenced is that head's fence, so no label of that rank or above has a tombstone in it.
+	// Fenced is that head's fence, or the next that the voters have been told of. No label of that rank or above has a tombstone in the head.
 	Fenced epoch.Rank
 	// No label of rank Horizon or above gets a tombstone, and the log is not sealed while there is such
 	// a rank, until the leaseholder has acknowledged a higher one, and for Duration from when the call was made.
