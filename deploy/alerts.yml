@@ -367,6 +367,16 @@ groups:
           summary: "{{ $labels.instance }} cannot fetch the identity provider's keys, and refuses phones' tokens once they are an hour old."
           description: "Check the URL in `tokens.keys`, and the node's route to it. If it stays unreachable, give the keys in a file instead."
 
+      - alert: KeyferryTokensRefused
+        expr: >-
+          sum by (namespace, instance) (rate(keyferry_http_refusals_total{code="unauthenticated"}[5m]))
+          > 1 + 9 * sum by (namespace, instance) (rate(keyferry_http_answer_seconds_count[5m]))
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} refuses the tokens of almost all requests."
+          description: "Compare the issuer, audience and keys under `tokens` in the cluster file with a token from the account service."
+
       - alert: KeyferryCertificateExpires
         expr: keyferry_node_certificate_expiry_seconds - time() < 30 * 86400
         labels: {severity: ticket}

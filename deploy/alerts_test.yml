@@ -571,6 +571,21 @@ tests:
         exp_samples:
           - {labels: '{alertname="KeyferryTokenKeysStale", instance="a"}', value: 1}
 
+  - name: one server refuses every token, and another refuses some
+    interval: 1m
+    input_series:
+      - {series: 'up{instance="a", job="keyferry"}', values: 1x60}
+      - {series: 'keyferry_node_ready{instance="a", node="a", role="registrar"}', values: 1x60}
+      - {series: 'keyferry_http_refusals_total{instance="a", op="search", code="unauthenticated"}', values: 0+600x60}
+      - {series: 'keyferry_http_answer_seconds_count{instance="a", op="search"}', values: 0x60}
+      - {series: 'keyferry_http_refusals_total{instance="b", op="search", code="unauthenticated"}', values: 0+600x60}
+      - {series: 'keyferry_http_answer_seconds_count{instance="b", op="search"}', values: 0+600x60}
+    promql_expr_test:
+      - eval_time: 20m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="KeyferryTokensRefused", instance="a"}', value: 1}
+
   - name: a sealed log's pods are gone, until it leaves the deployment
     interval: 1m
     input_series:

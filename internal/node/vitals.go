@@ -72,6 +72,9 @@ func addTraffic(t *deploy.Traffic, name string, metric *dto.Metric) {
 	case gateway.Refusals:
 		count := uint64(metric.GetCounter().GetValue())
 		t.Refused += count
+		if hasLabel(metric, "code", string(api.Unauthenticated)) {
+			t.BadTokens += count
+		}
 		if hasLabel(metric, "code", string(api.Overloaded)) && (hasLabel(metric, "op", string(api.OpSearch)) || hasLabel(metric, "op", string(api.OpUpdate))) {
 			t.Shed += count
 		}

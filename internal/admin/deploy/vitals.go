@@ -98,6 +98,8 @@ type Traffic struct {
 	SearchesLocal uint64 `json:"searches_local"`
 	// Lookups counts the single lookups whose results it proved. Release 0.6.1 does not say.
 	Lookups uint64 `json:"lookups,omitempty"`
+	// BadTokens counts the refusals of a token.
+	BadTokens uint64 `json:"bad_tokens,omitempty"`
 	// Shed counts the refusals of searches and updates for lack of processors or memory.
 	Shed uint64 `json:"shed,omitempty"`
 	// EdgesShed counts the like refusals that edges have told it of. They may have been meant for any server, or made by one.

@@ -30,7 +30,6 @@ func (r *rig) hasTrouble(word string) bool {
 
 func TestStatusSaysThatEveryTokenIsRefused(t *testing.T) {
 	const symptom = "status names no trouble with tokens"
-	knownbug.Expect(t, symptom)
 	r, stranger := upAnother(t, local.Shape{Cells: 1}), token.NewMinter([32]byte{7}, token.Policy{Issuer: "login", Audience: "keyferry"})
 	o := r.ClientOptions()
 	o.Tokens = func(_ context.Context, label []byte) (string, error) { return stranger.Owner(label, time.Hour), nil }

@@ -77,6 +77,8 @@ type Recent struct {
 	Late float64 `json:"late"`
 
 	edgesShed float64 // a second, of which edges have told this server
+	// answered and badTokens are requests a second.
+	answered, badTokens float64
 }
 
 // lateInside is the time from which a server logs a lookup as slow.
@@ -94,6 +96,8 @@ func recentOf(u *deploy.Usage) *Recent {
 		Busy:      min((u.CPUSeconds-u.Earlier.CPUSeconds)/seconds/float64(u.Cores), 1),
 		Stalled:   min((u.StalledSeconds-u.Earlier.StalledSeconds)/seconds, 1),
 		edgesShed: rate(was.EdgesShed, is.EdgesShed),
+		answered:  rate(was.Answered, is.Answered),
+		badTokens: rate(was.BadTokens, is.BadTokens),
 	}
 	if busy, idle := u.MachineCPUSeconds-u.Earlier.MachineCPUSeconds, u.MachineIdleSeconds+u.MachineDiskWaitSeconds-u.Earlier.MachineIdleSeconds-u.Earlier.MachineDiskWaitSeconds; busy > 0 {
 		r.MachineBusy = busy / (busy + idle)

@@ -82,6 +82,7 @@ func (r *Report) diagnose(cluster *layout.Cluster) {
 		r.Troubles = append(r.Troubles, r.troublesOf(l, of, nodes)...)
 	}
 	r.noteSlowness()
+	r.noteBadTokens()
 	r.noteDown()
 	for _, n := range r.Nodes {
 		if detail := n.detail(); detail != "" {
