@@ -71,8 +71,11 @@ type node struct {
 	peers     *rpc.Server
 	gateway   *gateway.Gateway // nil unless the role serves phones
 	tokens    *token.Source    // likewise
-	service   *service
-	shared    *sharedServer // nil unless the node is one
+	// peerHasKeys says that it lacks the token keys, and that another server which phones call has them.
+	peerHasKeys atomic.Bool
+
+	service *service
+	shared  *sharedServer // nil unless the node is one
 	// traffic has the gateway's metrics, metrics the role's, and process those that take system calls to read.
 	traffic, metrics, process *prometheus.Registry
 	stalls                    stallMeter
@@ -210,6 +213,7 @@ func (n *node) run(stop context.Context) error {
 	if n.gateway != nil {
 		tasks.Go(func() error { n.stalls.watch(ctx); return nil })
 		tasks.Go(func() error { n.recordLoad(ctx); return nil })
+		tasks.Go(func() error { n.watchTokenKeys(ctx); return nil })
 	}
 	n.Logger.Info("started", "role", n.self.Role, "log", n.self.Log, "address", n.self.Address, "revision", n.folder.Revision())
 	select {
@@ -232,11 +236,11 @@ func (n *node) runRole(ctx context.Context) error {
 // open reports whether the process can take new callers, whatever the state of its role.
 func (n *node) open() bool { return !n.stopping.Load() && n.expired() == "" }
 
-func (n *node) ready() bool { return n.open() && n.service.ready() }
+func (n *node) ready() bool { return n.open() && n.service.ready() && !n.peerHasKeys.Load() }
 
 func (n *node) readyFor(log string) bool {
 	if n.shared != nil {
-		return n.open() && n.shared.ReadyFor(log)
+		return n.open() && n.shared.ReadyFor(log) && !n.peerHasKeys.Load()
 	}
 	return log == n.self.Log && n.ready()
 }

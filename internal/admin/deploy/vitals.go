@@ -7,8 +7,8 @@ import (
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
-// Vitals is answered by every node, whatever its role and state. A sequencer's folder asks before it is reseeded.
-var Vitals = rpc.Method[rpc.None, Usage]{Name: "vitals", Foreign: true, Callers: []layout.Role{layout.Viewer, layout.Sequencer}}
+// Vitals is answered by every node, whatever its role and state. A sequencer's folder asks before it is reseeded, and a server while it lacks token keys.
+var Vitals = rpc.Method[rpc.None, Usage]{Name: "vitals", Foreign: true, Callers: []layout.Role{layout.Viewer, layout.Sequencer, layout.Replica, layout.Lookup}}
 
 // Usage is a node's process as it sees itself.
 type Usage struct {

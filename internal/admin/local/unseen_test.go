@@ -48,7 +48,6 @@ func TestStatusSaysThatEveryTokenIsRefused(t *testing.T) {
 
 func TestAServerWhoseTokenKeysHaveLapsedIsNotReadyBesideOneThatHasThem(t *testing.T) {
 	const symptom = "it refuses every phone, and is ready"
-	knownbug.Expect(t, symptom)
 	minter := token.NewMinter([32]byte{7}, token.Policy{Issuer: "login", Audience: "keyferry"})
 	provider := serveTokenKeys(t, minter)
 	r := upAnother(t, local.Shape{Cells: 3})
