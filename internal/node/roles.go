@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"keyferry.example/keyferry/api"
@@ -42,6 +43,8 @@ type service struct {
 	backend  gateway.Backend  // nil in a shared lookup server, whose instances have their own
 	loading  func() bool      // may be nil
 	follower *follow.Follower // of a replica, or of one log's lookup server
+
+	lacksSigner atomic.Bool // see rehearsingStart
 }
 
 // servedOps are the operations of a log's servers.
@@ -133,7 +136,7 @@ func (l loopback) Call(ctx context.Context, _, method string, request []byte, li
 // signerPatience lets a server start at the same time as its signer.
 var signerPatience = retry.Policy{Pause: 250 * time.Millisecond, Patience: 5 * time.Second}
 
-// unwrap returns a server's keys, ready for use. It needs the log's signer, if there is one, only now.
+// unwrap returns a server's keys, ready for use. It cannot start without the log's signer, if there is one.
 func unwrap(folder *deploy.Folder, env *role.Env, held deploy.LogKeys) (deploy.LogKeys, error) {
 	ctx := context.Background()
 	return retry.Do(ctx, env.Host, signerPatience, func(int) (deploy.LogKeys, error) { return folder.Unwrap(ctx, env.Log(), held) })
@@ -152,12 +155,12 @@ func replicaService(folder *deploy.Folder, env *role.Env) (*service, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &service{
+	return (&service{
 		run: r.Run, follower: r.Router().Follower,
 		// A roll goes on to the next voter once this one is ready.
 		ready: func() bool { return r.Ready() && r.Router().Follower.Uncounted() == "" },
 		ops:   servedOps, backend: serverBackend(folder, env, r.Router(), r.Ready), loading: r.Router().Follower.Loading,
-	}, nil
+	}).rehearsingStart(folder, env, folder.Keys()), nil
 }
 
 func lookupService(folder *deploy.Folder, env *role.Env, held deploy.LogKeys) (*service, error) {
@@ -174,10 +177,10 @@ func lookupService(folder *deploy.Folder, env *role.Env, held deploy.LogKeys) (*
 	if err != nil {
 		return nil, err
 	}
-	return &service{
+	return (&service{
 		run: s.Run, ready: s.Ready, follower: s.Router().Follower,
 		ops: servedOps, backend: serverBackend(folder, env, s.Router(), s.Ready), loading: s.Router().Follower.Loading,
-	}, nil
+	}).rehearsingStart(folder, env, held), nil
 }
 
 // mountOf returns the gateway.Config.Mount of a server that belongs to one log, or of the registrar. It answers with

@@ -105,6 +105,7 @@ func (s *sharedServer) newMux(log string) *rpc.Mux {
 		u, err := s.node.usage(deploy.InstanceData(s.node.Data, log), i.metrics, &i.record)
 		if err == nil {
 			u.Started, u.Ready, u.Idle = i.started, s.node.readyFor(log), s.Idle(log)
+			u.LacksSigner = i.service != nil && i.lacksSigner.Load()
 		}
 		return u, err
 	})

@@ -45,6 +45,7 @@ func (n *node) usage(data string, traffic prometheus.Gatherer, record *loadRecor
 		MajorFaults: used.Majflt, DiskRead: used.Inblock * rusageBlock,
 	}
 	u.LacksTokenKeys = n.tokens != nil && n.tokens.LacksKeys()
+	u.LacksSigner = n.service.lacksSigner.Load()
 	u.Volume = volumeOf(data)
 	u.OverflowFree, u.HasMirrorData = diskFree(filepath.Join(data, store.OverflowFolder)), n.mirror != ""
 	switch n.self.Role {

@@ -40,6 +40,8 @@ type Usage struct {
 	MostHeap     int64 `json:"most_heap,omitempty"`
 	// Trouble is why it cannot take up the files that it has been given.
 	Trouble string `json:"config_trouble,omitempty"`
+	// LacksSigner says that a replica or lookup server could not start again, since its signer failed when it last tried that.
+	LacksSigner bool `json:"lacks_signer,omitempty"`
 	// LacksTokenKeys says that it serves phones, and has not fetched the account service's keys for an hour, or ever.
 	LacksTokenKeys bool `json:"lacks_token_keys,omitempty"`
 	// KnowsSharing is always true. The commands of 0.6.1 take a node that does not say so for one of 0.5.0.

@@ -18,11 +18,10 @@ import (
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/admin/status"
 	"keyferry.example/keyferry/internal/signer/signertest"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/token"
 )
 
-// These are outages, or outages in waiting, that the operator's tools do not show.
+// These are outages, or outages in waiting, that no probe of the operator's meets.
 
 func (r *rig) hasTrouble(word string) bool {
 	return slices.ContainsFunc(status.Collect(r.Context(), r.Net(), r.Layout()).Troubles, func(t status.Trouble) bool { return strings.Contains(t.Text, word) })
@@ -72,7 +71,6 @@ func TestAServerWhoseTokenKeysHaveLapsedIsNotReadyBesideOneThatHasThem(t *testin
 
 func TestStatusSaysThatNoReplicaCouldStartAgain(t *testing.T) {
 	const symptom = "status names no trouble with the signer"
-	knownbug.Expect(t, symptom)
 	dir, service := filepath.Dir(signertest.Socket(t)), new(signertest.Service)
 	shape := local.Shape{Logs: 1, Sequencers: 1, Cells: 1, PartitionBits: 2, Cores: 2, Period: 100 * time.Millisecond}
 	r := &rig{T: t, Cluster: must(local.Up(t.Context(), dir, shape))}
@@ -90,6 +88,11 @@ func TestStatusSaysThatNoReplicaCouldStartAgain(t *testing.T) {
 			t.Fatal(symptom)
 		}
 	}
+	if risk := status.Collect(t.Context(), r.Net(), r.Layout()).RestartRisks(r.Layout())("new-a-1"); !strings.Contains(risk, "could not start again") {
+		t.Errorf("the risk of a restart is %q", risk)
+	}
+	signertest.Serve(t, filepath.Join(deploy.NodeFolder(dir, "new-a-1"), socketName), service)
+	r.eventually("the trouble ends", func() bool { return !r.hasTrouble("signer") })
 }
 
 // serveTokenKeys starts an account service that the nodes of the test will trust.

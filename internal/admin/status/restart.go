@@ -11,7 +11,7 @@ import (
 
 // RestartRisks returns a function that says why some processes should not be stopped together now, or gives "" if they can be.
 //
-// A stop is safe if the other nodes of the same roles are enough without them. The state of the named processes does not
+// A stop is safe if the other nodes of the same roles are enough without them, and they could start again. Otherwise the state of the named processes does not
 // matter, since one that has not answered may be working all the same.
 func (r *Report) RestartRisks(cluster *layout.Cluster) func(processes ...string) string {
 	nodes, shortages := r.byName(), map[string]func(func(*layout.Node) bool) []layout.Shortage{}
@@ -27,6 +27,9 @@ func (r *Report) RestartRisks(cluster *layout.Cluster) func(processes ...string)
 			if n.Log == "" || !slices.Contains(processes, n.Name) && !slices.Contains(processes, n.Server) {
 				continue
 			}
+			if n.lacksSigner() {
+				return n.Name + " could not start again, since its signer fails"
+			}
 			l := r.Log(n.Log)
 			stays := func(other *layout.Node) bool {
 				return !slices.Contains(processes, other.Process()) && l.canRelyOn(nodes[other.Name])
@@ -40,6 +43,8 @@ func (r *Report) RestartRisks(cluster *layout.Cluster) func(processes ...string)
 		return ""
 	}
 }
+
+func (n *Node) lacksSigner() bool { return n.Usage != nil && n.Usage.LacksSigner }
 
 // canRelyOn reports whether a node does its part in the log now.
 func (l *Log) canRelyOn(n *Node) bool {

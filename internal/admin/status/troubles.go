@@ -97,6 +97,9 @@ func (r *Report) diagnose(cluster *layout.Cluster) {
 	}, func(t *Trouble, _ []*Node) {
 		t.Harm, t.Cost, t.Remedy = PhonesFail, "Phones' tokens are refused there.", "Check the cluster file's keys URL, and that those machines can reach it."
 	})
+	r.noteAlike(false, func(n *Node) string {
+		return onlyIf(n.lacksSigner(), "unable to start again, since the signer there fails")
+	}, harmless("None while they run.", "Restart none of them. Read their logs, and mend the signer or its access to the key service."))
 	r.noteAlike(false, func(n *Node) string { return n.lackOfDisk(r.Time) }, explainDisks)
 	r.noteAlike(false, (*Node).lackOfMemory, harmless("None yet. A node that runs out is slow at first, and is then killed.", "Raise its memory in the cluster file, or add servers so that each holds less."))
 	worstFirst(r.Troubles)
