@@ -1,9 +1,12 @@
 package cli_test
 
 import (
+	"bytes"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -62,4 +65,23 @@ func (d *recoveryDrill) moveAndSeal() {
 
 func advisedHead(refusal string) string {
 	return regexp.MustCompile(`--head (\S+)`).FindStringSubmatch(refusal)[1]
+}
+
+func TestARecoveryFromATheftSaysThatALaterCopyIsDamaged(t *testing.T) {
+	d := startRecoveryDrill(t)
+	d.run(0, "backup", "--to", d.path("vault"))
+	d.run(0, "update", "--device=thief", "account-1", "THE THIEF'S KEY")
+	d.run(0, "down")
+	command := []string{"recover", "--dry-run", "--backup", d.path("vault")}
+	command = append(command, "--stolen", "--head", advisedHead(d.run(1, command...)))
+	for _, node := range []string{"old-a-1", "old-a-2"} {
+		command = append(command, "--copy", "old="+d.data(node))
+		d.must(filepath.WalkDir(d.data(node), func(path string, entry fs.DirEntry, err error) error {
+			if content, _ := os.ReadFile(path); err == nil && bytes.Contains(content, []byte("THIEF'S")) {
+				return os.WriteFile(path, bytes.ReplaceAll(content, []byte("THIEF'S"), []byte("THIEF'Z")), 0o600)
+			}
+			return err
+		}))
+	}
+	d.says(1, "damaged", command...)
 }

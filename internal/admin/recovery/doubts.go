@@ -102,7 +102,8 @@ func (r *Recovery) scanBeyond(ctx context.Context, s *source, among func(survivo
 			continue
 		}
 		err := host.Each(r.Host, v.Range().Len(), runtime.GOMAXPROCS(0), func(i int) error {
-			err := v.Scan(v.Range().First+epoch.Partition(i), v.Head().Size(), func(_ epoch.LabelHash, label []byte, record *store.Record) {
+			p := v.Range().First + epoch.Partition(i)
+			err := v.Scan(p, v.Head().Size(), func(_ epoch.LabelHash, label []byte, record *store.Record) {
 				if last, valued := lastBeforeTombstone(record); valued && record.Position(last).Size() > shared && !isErasure(record, last) && !chain.IsReserved(label) {
 					_, value, _ := record.Value(last)
 					mu.Lock()
@@ -110,6 +111,9 @@ func (r *Recovery) scanBeyond(ctx context.Context, s *source, among func(survivo
 					visit(label, last, value, v.PublishedAtHead(record).PhoneMayHaveWritten(last))
 				}
 			})
+			if err != nil { // a damaged partition counts as not held, which would pass for a failure that a retry mends
+				err = cmp.Or(v.Verify(p), err)
+			}
 			return cmp.Or(err, v.Err(), ctx.Err())
 		})
 		if err != nil {

@@ -230,7 +230,8 @@ func (r *Recovery) checkErasureLog(_ context.Context, p *plan) error {
 		}
 		if len(labels) > 0 {
 			return api.Errorf(api.Invalid, "log %q has erased the values that the copy of %q has for %s, and the erasure log has no such erasure. "+
-				"If an earlier release made it, put that operator's erasure log in erasures/. Otherwise erase those labels again, which exits with 3, and name that with --erasure. To serve the values again, say --revive",
+				"If an earlier release made it, put that operator's erasure log in erasures/. Otherwise erase those labels again, which exits with 3, and name that with --erasure. "+
+				"Do not if you withdrew the erasure, or a label has a new holder. To serve the values again, say --revive",
 				before.log.Name, s.log.Name, strings.Join(labels, ", "))
 		}
 	}

@@ -160,7 +160,8 @@ func (r *Recovery) checkSpared(_ context.Context, p *plan) error {
 		}
 		if len(labels) > 0 {
 			return api.Errorf(api.Invalid, "one copy of log %q has erased the values that another has for %s, and the erasure log has no such erasure, so it may be a thief's. "+
-				"If it is yours, erase those labels again, which exits with 3, and name that with --erasure. To keep the values, say --revive", s.log.Name, strings.Join(labels, ", "))
+				"If it is yours, erase those labels again, which exits with 3, and name that with --erasure. "+
+				"Do not if you withdrew the erasure, or a label has a new holder. To keep the values, say --revive", s.log.Name, strings.Join(labels, ", "))
 		}
 	}
 	return nil
