@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
-	"io"
 	"runtime"
 	"strings"
 	"sync/atomic"
@@ -182,13 +181,7 @@ func TestASyncEndsThoughLongRepliesAreCutShort(t *testing.T) {
 			d.logs[0].Put(labels[i], user(string(make([]byte, 2000))))
 		}
 		d.logs[0].Commit(time.Second)
-		p.network = func(_ string, _ *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
-			reply, err := deliver()
-			if err == nil && len(reply.Body) > 240_000 {
-				return nil, io.ErrUnexpectedEOF
-			}
-			return reply, err
-		}
+		p.network = cutOff
 		if _, err := p.Sync(ctx, labels); err != nil {
 			t.Error(err)
 		}
