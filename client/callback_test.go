@@ -14,7 +14,6 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/platform/wire/addresses"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/kt/archive"
 )
 
@@ -173,7 +172,6 @@ func TestAttestFindsARegistrarThatTheAppDoesNotShip(t *testing.T) {
 
 // A server cuts a reply off after 30 s, which on a link of 64 kbit/s is 240 kB.
 func TestASyncEndsThoughLongRepliesAreCutShort(t *testing.T) {
-	knownbug.Expect(t, "unexpected EOF")
 	run(t, func(t *testing.T, d *directory) {
 		p, labels := d.phone(), make([][]byte, 200)
 		for i := range labels {

@@ -182,17 +182,34 @@ func (v *resolver) fail(err error, which func(*monitor.Query) bool) {
 }
 
 // search sees to every query that is at a log. If via is set, it has sent the first search already.
+// Each time that a long reply breaks off, it goes on with a quarter as many labels at once.
 func (v *resolver) search(ctx context.Context, log int, via *delivery) error {
-	for ; slices.ContainsFunc(v.open, func(q *monitor.Query) bool { return q.At(log) }); via = nil {
+	for most := len(v.open); slices.ContainsFunc(v.open, func(q *monitor.Query) bool { return q.At(log) }); via = nil {
+		var last *monitor.Round
 		stage, err := v.stage(ctx, log)
 		if err == nil {
-			err = v.d.resume(ctx, log, v.effort, monitor.LookUp(v.open, stage), via)
+			lookUp := monitor.LookUp(v.first(most, log), stage)
+			err = v.d.resume(ctx, log, v.effort, func(r *monitor.Round) error { last = r; return lookUp(r) }, via)
 		}
-		if ignoreRetired(err) != nil { // the next turn passes a retired log
+		if errors.As(err, new(*RefusedError)) && last != nil && last.CutShort && most > 1 {
+			most = max(min(most, len(last.Requests))/4, 1)
+		} else if ignoreRetired(err) != nil { // the next turn passes a retired log
 			return err
 		}
 	}
 	return nil
+}
+
+// first returns some queries, which include the first so many of those that are at a log, and no others of them.
+func (v *resolver) first(most, log int) []*monitor.Query {
+	for i, q := range v.open {
+		if q.At(log) {
+			if most--; most == 0 {
+				return v.open[:i+1]
+			}
+		}
+	}
+	return v.open
 }
 
 // stage looks for the record of a sealed log's final head. It tries to have that come with a lone label's answer.

@@ -125,7 +125,8 @@ func (d *device) send(ctx context.Context, r *monitor.Round, via *delivery) (_ [
 		}
 	}
 	reply, err := meterOf(ctx).send(ctx, via, &request)
-	if err != nil && r.Owner != nil && via.Arrived() >= monitor.LongReply {
+	r.CutShort = err != nil && via.Broken() >= monitor.LongReply
+	if err != nil && r.Owner != nil && via.Arrived() >= monitor.LongReply { // also if the call's time has ended it
 		d.edit(func(s *state.State) { state.SetCutShort(s, r.Log.Index, true) })
 	}
 	return fetch.Split(len(r.Requests), reply, err)

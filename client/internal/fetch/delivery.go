@@ -89,6 +89,7 @@ type Delivery struct {
 	handshakes int // that it has been prolonged for
 	furthest   int // the most steps of progress that any reply has made
 	arrived    int // the same, as the last Send ended
+	broken     int // the same, when an attempt last failed
 
 	source string // the address that gave the latest answer
 	// spurned has the addresses whose connections may lead to a server that cannot answer.
@@ -111,6 +112,9 @@ func (d *Delivery) Replied() bool { return d.replied }
 
 // Arrived returns about how many bytes the furthest reply to the last Send had brought, if the transport says.
 func (d *Delivery) Arrived() int { return d.arrived * api.ProgressStep }
+
+// Broken is like Arrived, but counts only what had come when an attempt failed. It is zero if the link has just stood still.
+func (d *Delivery) Broken() int { return d.broken * api.ProgressStep }
 
 // Distrust holds the latest answer against the address that gave it.
 func (d *Delivery) Distrust() { d.peers.Report(d.source, d.now(), peer.Failed) }
@@ -202,7 +206,9 @@ func (d *Delivery) Send(ctx context.Context, request *api.Request) (*api.Reply, 
 		}
 		if p := box.progress(); p.steps > 0 { // a long reply on a slow link
 			deadline, next = max(deadline, p.at+d.waiting), max(next, p.at+max(d.hedge, leastStall))
-			d.noteProgress(p)
+			if d.noteProgress(p); len(arrivals) > 0 {
+				d.broken = p.steps
+			}
 		}
 		all, most := d.objections.weigh(d.replicas)
 		if most { // the rest get a short while to disagree

@@ -58,6 +58,7 @@ type Round struct {
 
 	View     *kt.View   // the head of the answers
 	Deferred *api.Error // why some question has to be asked again
+	CutShort bool       // the caller has given it up after a [LongReply] broke off
 
 	questions   []question
 	visits      []*visit
