@@ -21,8 +21,8 @@ import (
 // handOver is how long connections that trust earlier authorities are kept for the calls that they carry.
 const handOver = 30 * time.Second
 
-// leastHedge outlasts a lookup that waits for its packet to leave, and whose answer then waits for the next.
-const leastHedge = 15 * time.Millisecond
+// leastHedge outlasts a busy server's usual pauses. An edge among many has about one lookup at each server, and so hears nothing else meanwhile.
+const leastHedge = 50 * time.Millisecond
 
 type interceptor = func(ctx context.Context, url string, request *api.Request, next api.Transport) (*api.Reply, error)
 

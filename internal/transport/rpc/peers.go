@@ -36,7 +36,7 @@ func (p *Peers) Choose(tried []string, tiers ...Tier) Share {
 			for i, t := range tiers {
 				preferred := i < len(tiers)-1
 				if node := p.chooseIn(now, t, tried, preferred && !evenSilent); node != "" {
-					return Share{Node: node, Class: t.Class, Preferred: preferred}
+					return Share{Node: node, Class: t.Class, Preferred: preferred, tier: i}
 				}
 			}
 		}

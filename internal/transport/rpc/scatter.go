@@ -22,6 +22,8 @@ type Share struct {
 	Class *Class
 	// Preferred says that the node has a dearer tier behind it. If it is promptly unavailable, that costs no attempt.
 	Preferred bool
+
+	tier int // its place among those that it was chosen from
 }
 
 // Job is work in pieces, each of which any of several nodes can do.
@@ -247,7 +249,7 @@ func (s *scatter) callHedged(ctx context.Context, first *attempt, least, limit t
 }
 
 // awaitHedge waits until an attempt's node has been silent for some time, and chooses a second node. A hedge never queues,
-// and goes to a dearer tier only beside a probe of a silent node. The class's reserve is only for a silence that lasts.
+// and goes to another class only beside a probe of a silent node. A later tier, and the class's reserve, are only for a silence that lasts.
 func (s *scatter) awaitHedge(ctx context.Context, first *attempt, pieces []int, silence time.Duration, tried []string) (_ Share, ok bool) {
 	for c := first.Class; ctx.Err() == nil; {
 		now := s.Host.Monotonic()
@@ -262,8 +264,10 @@ func (s *scatter) awaitHedge(ctx context.Context, first *attempt, pieces []int, 
 			next.Class != c && !c.window(s.Host, first.Node).silent.Load() {
 			break
 		}
-		if ok = c.spend(now, lasting); ok || lasting {
-			return next, ok
+		if lasting || next.tier <= first.tier || c.window(s.Host, first.Node).silent.Load() {
+			if ok = c.spend(now, lasting); ok || lasting {
+				return next, ok
+			}
 		}
 		silence = SilentAfter
 	}
