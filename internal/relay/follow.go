@@ -141,7 +141,7 @@ func (r *Relay) askRoutes(ctx context.Context, url string, trust, shed uint64) e
 	if !rpc.Answered(err) {
 		return fmt.Errorf("%w: %w", errSilent, err)
 	}
-	defer r.noteContact(url) // after the adoption, which may show that this is the registrar
+	defer r.noteContact(url) // after the adoption, which shows whether this is a log's server
 	if err != nil {
 		return err
 	}
@@ -203,8 +203,13 @@ func (r *Relay) takeUp(ctx context.Context, url string, routes *Routes, asked in
 // noteContact keeps the edge ready after an answer from one of a log's servers.
 func (r *Relay) noteContact(url string) {
 	until := int64((r.Host.Uptime() + reach).Truncate(hurriedPoll)) // so that a busy edge's cores seldom write it
-	if until > r.heard.Load() && url != r.Cluster().Registrar {
-		r.heard.Store(until)
+	if until <= r.heard.Load() {
+		return
+	}
+	for _, l := range r.view.Load().logs {
+		if _, serves := l.table.Load().regions[url]; serves {
+			r.heard.Store(until)
+		}
 	}
 }
 

@@ -135,3 +135,14 @@ func TestABatchOfMalformedItemsAtAMadeUpHeadHasNoServerPassedOver(t *testing.T) 
 		t.Errorf("the edge made %d calls, and gave %v", len(calls), err)
 	}
 }
+
+func TestARemovedServersAnswersKeepNoEdgeReady(t *testing.T) {
+	w := start(t)
+	w.seeds = []string{"https://old-9"}
+	for i := range 4 {
+		w.delays[fmt.Sprint("https://old-", i)] = time.Hour
+	}
+	if w.Sleep(15 * time.Second); w.Ready() {
+		t.Error("the edge is ready, though it reaches no server of the log")
+	}
+}

@@ -7,6 +7,7 @@ import (
 
 	"keyferry.example/keyferry/internal/model/tokenkey"
 	"keyferry.example/keyferry/internal/relay"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/token"
 )
 
@@ -58,5 +59,16 @@ func TestAnEdgeThatCannotRelearnSoonRelaysToNoEarlierServer(t *testing.T) {
 	w.Sleep(11 * time.Second)
 	if calls, _, err := w.ask(searchFor("alice"), phone); len(calls) > 0 || !errors.Is(err, relay.ErrNoRoutes) || w.Ready() {
 		t.Errorf("the edge made %d calls, gave %v, or is ready", len(calls), err)
+	}
+}
+
+// `rotate token-key drop` exits with 0 as soon as every server has dropped the key.
+func TestAnEdgeHonoursNoKeyThatEveryServerHasDropped(t *testing.T) {
+	const symptom = "the edge vouched for the dropped key"
+	knownbug.Expect(t, symptom)
+	w := start(t)
+	w.keys = tokenkey.Set{Revision: 101, Keys: []tokenkey.ID{"kept"}}
+	if calls, _, _ := w.ask(searchFor("alice"), &token.Pass{Token: "thief's", Signer: "leaked"}); len(calls) > 0 && calls[0].Token == "edge's" {
+		t.Error(symptom)
 	}
 }
