@@ -52,7 +52,8 @@ About half of the calls were missed meanwhile, either way. We did not limit the 
 - **New servers are named long before they hold anything.** A stand-in would have borrowed all their labels from the voters. It now passes a lookup on while a former holder still serves the partition.
 - **Servers knew their peers' health only from the lookups that they passed on.** With none, a stand-in spent both of monitoring's attempts on the dead holders, in 3 of 150 seeds. It now has a third, which reaches a voter.
 - **An edge among many cannot tell silence from a wait.** With 16 edges, each had about one lookup at a server. Hedges after 15 ms added 7% to the tries, and with one holder paused 5 to 8% of the lookups were borrowed,
-  although the other holder was well. An edge now waits 50 ms, and 250 ms before it hedges to a stand-in. The figures above are from before that, with one edge.
+  although the other holder was well. An edge now waits 50 ms, and 100 ms before it hedges to a stand-in. The figures above are from before that, with one edge.
+  We first chose 250 ms. The drill's `pause-server` then missed nothing, with 1.01 tries and 0.001 calls to voters a lookup. But two late holders both refused a lookup before its hedge left, in 33 of 70 seeds.
 
 ## Open
 

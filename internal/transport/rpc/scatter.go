@@ -249,7 +249,7 @@ func (s *scatter) callHedged(ctx context.Context, first *attempt, least, limit t
 }
 
 // awaitHedge waits until an attempt's node has been silent for some time, and chooses a second node. A hedge never queues,
-// and goes to another class only beside a probe of a silent node. A later tier, and the class's reserve, are only for a silence that lasts.
+// and goes to another class only beside a probe of a silent node. A later tier needs a silence of nextHedge, and the class's reserve one of SilentAfter.
 func (s *scatter) awaitHedge(ctx context.Context, first *attempt, pieces []int, silence time.Duration, tried []string) (_ Share, ok bool) {
 	for c := first.Class; ctx.Err() == nil; {
 		now := s.Host.Monotonic()
@@ -264,10 +264,12 @@ func (s *scatter) awaitHedge(ctx context.Context, first *attempt, pieces []int, 
 			next.Class != c && !c.window(s.Host, first.Node).silent.Load() {
 			break
 		}
-		if lasting || next.tier <= first.tier || c.window(s.Host, first.Node).silent.Load() {
-			if ok = c.spend(now, lasting); ok || lasting {
-				return next, ok
-			}
+		if c.Timed && next.tier > first.tier && silent < nextHedge && !c.window(s.Host, first.Node).silent.Load() {
+			silence = nextHedge
+			continue
+		}
+		if ok = c.spend(now, lasting); ok || lasting {
+			return next, ok
 		}
 		silence = SilentAfter
 	}

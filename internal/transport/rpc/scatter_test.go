@@ -161,7 +161,7 @@ func TestAHedgeStaysInItsTier(t *testing.T) {
 }
 
 func TestAHedgeLeavesItsTierOnlyAfterALastingSilence(t *testing.T) {
-	for takes, asked := range map[time.Duration]string{200 * ms: "a", time.Hour: "az"} {
+	for takes, asked := range map[time.Duration]string{80 * ms: "a", time.Hour: "az"} {
 		c, class := newCaller(t, map[string]behaviour{"a": {takes: takes}}), &rpc.Class{Calls: 1, Timed: true}
 		if err := c.ask(true, tier("a", class), tier("z", class)); err != nil || c.asked != asked || c.Elapsed() > 300*ms {
 			t.Errorf("it asked %q, and returned %v after %v", c.asked, err, c.Elapsed())
