@@ -145,3 +145,31 @@ func TestAFloodOfOneLabelIsSpreadOverTheLookupServers(t *testing.T) {
 		t.Errorf("the holders got %d and %d of 4,000 lookups", w.callsTo(first[0]), w.callsTo(first[1]))
 	}
 }
+
+func TestAPopularLabelCostsNoLookupWhileNobodyLends(t *testing.T) {
+	w := start(t)
+	holders := map[string][]string{}
+	w.refuse = func(url string, q *api.Request) error {
+		if q.Op == api.OpSearch && q.Direct && !slices.Contains(holders[string(q.Body)], url) {
+			return api.NotHeld.Refusal("")
+		}
+		return nil
+	}
+	var failures []error
+	for i := range 8000 {
+		label := "alice"
+		if i%4 == 0 {
+			label = fmt.Sprint("cold-", i)
+		}
+		holders[string(searchFor(label).Body)] = w.holders(label)
+		w.Operator.Host.Go(func() {
+			if _, err := w.search(label, phone); err != nil {
+				failures = append(failures, err)
+			}
+		})
+		w.Sleep(500 * time.Microsecond)
+	}
+	if w.Sleep(time.Second); len(failures) > 0 {
+		t.Errorf("%d of 8,000 lookups failed, the first with %v", len(failures), failures[0])
+	}
+}

@@ -246,8 +246,8 @@ func (c *call) send(ctx context.Context, s *rpc.Share, limit time.Duration) erro
 		return errNoServer
 	case api.ReasonOf(err) == api.NotHeld && !request.Direct: // the server has asked its peers already
 	case api.ReasonOf(err) == api.NotHeld:
-		if !c.refused.Swap(true) {
-			return errNoServer
+		if !c.refused.Swap(true) { // as it is, so that the server keeps its own labels' lookups
+			return err
 		}
 		err = errNoLoan
 	case c.class == lookupClass && mayDifferElsewhere(err) && c.refused.Swap(true): // a lookup is repeated once
