@@ -8,6 +8,6 @@
 
 **Fix.** Four messages advise giving something up, so the command replaces any failure that has `EMFILE`, `ENFILE` or `ENOMEM` among its causes. It names the limits, and says to give nothing up.
 
-**Test:** `TestARecoveryThatRunsOutOfDescriptorsAdvisesGivingNothingUp` raises the limit from 12 in steps of 3, with a copy and with a backup. No test runs out of mappings.
+**Test:** `TestARecoveryThatRunsOutOfDescriptorsAdvisesGivingNothingUp` raises the limit from 12 in steps of 3, with a copy and with a backup. No test runs out of mappings. A call to a replica that fails for lack of a descriptor still counts as its silence, and can lead to the advice about a tree.
 
 **Cost.** None. The command needs as many descriptors as before.

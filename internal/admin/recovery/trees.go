@@ -59,7 +59,7 @@ func (r *Recovery) findTrees(ctx context.Context, t *trees, notice *chain.Notice
 			if r.GaveUpTree(log) {
 				continue
 			}
-			return fmt.Errorf("phones need the tree of log %q to prove their heads, and it is not in %s, in a copy, or on a running replica (%w). "+
+			return fmt.Errorf("phones need the tree of log %q to prove their heads, and it is not in %s, in a copy, or on a running replica (%v). "+
 				"Copy the published archive there, start one of its replicas, or give a --copy. To give up the tree and the log's nodes, say --lost %s",
 				log.Name, r.Archive, err, log.Name)
 		}
