@@ -97,14 +97,18 @@ func (c *Cell) serveSubtrees(ctx context.Context, q *keeperRequest) (*blobs, err
 func (c *Cell) serveChanges(ctx context.Context, q *keeperRequest) (*blobs, error) {
 	return c.eachKept(ctx, q, func(keeper Keeper, shape top.Shape, p epoch.Partition) ([]byte, error) {
 		name := changesName{q.entries[0], p, shape.Depth}
-		made, isNew := c.changes.claim(name)
-		if isNew {
-			made.bytes, made.err = c.encodeChanges(keeper, shape, name, q.mostLeaves)
-			c.changes.finish(name, made)
-		} else if err := c.env.Host.Wait(ctx, made.done, host.Forever); err != nil {
-			return nil, err
+		for {
+			made, isNew := c.changes.claim(name)
+			if isNew {
+				made.bytes, made.err = c.encodeChanges(keeper, shape, name, q.mostLeaves)
+				c.changes.finish(name, made)
+			} else if err := c.env.Host.Wait(ctx, made.done, host.Forever); err != nil {
+				return nil, err
+			}
+			if isNew || !api.Is(made.err, api.TooLarge) { // or else that was another caller's limit
+				return made.bytes, made.err
+			}
 		}
-		return made.bytes, made.err
 	})
 }
 

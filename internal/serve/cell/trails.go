@@ -84,7 +84,7 @@ func (c *Cell) followTrails(step *top.Step) {
 	now := &followed{step.View, trail.Kept{Entries: step.Kept, Starts: t.countStarts(step)}}
 	epoch := trail.Epoch{Entry: step.View.Size().Last(), Depth: step.View.Depth(), Changes: step.Changes, Kept: &now.kept}
 	wants := t.Follow(&t.work, &epoch, c.pause)
-	if t.latest.Store(now); !step.Continues {
+	if t.latest.Store(now); !step.Continues || step.Partial {
 		t.rebuilt.Store(true)
 	}
 	t.ahead.add(wants, step.View.Size())

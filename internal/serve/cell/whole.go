@@ -125,19 +125,23 @@ func (f *topFollower) advance(ctx context.Context) error {
 		f.final = tip.Head.Size()
 	}
 	// Each change of depth loses the trails, so a growing log's top deepens by two levels at a time.
-	depth := topDepth(tip.Head, f.Budget)
-	if f.view == nil || tip.Head.Size() > size+mostLag || depth >= f.view.Depth()+2 {
-		return f.build(ctx, tip, depth)
+	if f.view == nil || tip.Head.Size() > size+mostLag || topDepth(tip.Head, f.Budget, f.delay()) >= f.view.Depth()+2 {
+		return f.build(ctx, tip, topDepth(tip.Head, f.Budget, 1))
 	}
-	if err = f.step(ctx, tip); api.Is(err, api.TooLarge) { // as an import's epochs may be
-		return f.build(ctx, tip, depth)
-	}
-	return err
+	return f.step(ctx, tip)
 }
 
-// topDepth returns the depth of a top that is built at a head.
-func topDepth(head *epoch.Head, budget int64) int {
-	subtrees := min(head.Census().Versions/fewestLeaves, max(uint64(budget)/4/subtreeBytes, 256), uint64(len(head.States))*subtreesPerCall, 1<<top.MaxDepth)
+// delay returns by what factor the log must outgrow the server's top before that is deepened. It is from 1 to 2 by the server's
+// place among the entrances, so they take turns to be cold, and all come to the same depth.
+func (f *topFollower) delay() float64 {
+	place := f.Place()
+	entrances := place.Log.Entrances()
+	return 1 + float64(max(slices.Index(entrances, place.Self), 0))/float64(max(len(entrances), 1))
+}
+
+// topDepth returns the depth of a top that is built at a head, if that had fewer versions by some factor.
+func topDepth(head *epoch.Head, budget int64, factor float64) int {
+	subtrees := min(uint64(float64(head.Census().Versions)/factor)/fewestLeaves, max(uint64(budget)/4/subtreeBytes, 256), uint64(len(head.States))*subtreesPerCall, 1<<top.MaxDepth)
 	return bits.Len64(max(subtrees, uint64(len(head.States)))) - 1
 }
 
@@ -148,17 +152,7 @@ func (f *topFollower) build(ctx context.Context, tip Tip, depth int) error {
 	for i := range deltas {
 		deltas[i] = make([]top.Delta, shape.Bits.All().Len())
 	}
-	err := f.askKeepers(ctx, keeperJob{
-		call: subtreesCall, serve: f.serveSubtrees, patience: subtreesPatience, perCall: max(subtreesPerCall/shape.Subtrees(), 1),
-		request: keeperRequest{depth: depth, entries: entries}, partitions: Count(shape.Bits.All().Len()),
-		use: func(p epoch.Partition, answer []byte) error {
-			each, err := shape.ParseDeltas(p, answer, len(entries))
-			for i := range each {
-				deltas[i][p] = each[i]
-			}
-			return err
-		},
-	})
+	err := f.askSubtrees(ctx, shape, entries, Count(shape.Bits.All().Len()), func(p epoch.Partition, i int, delta top.Delta) { deltas[i][p] = delta })
 	view := top.Empty(depth)
 	for i := 0; err == nil && i < len(entries); i++ {
 		view, deltas[i] = view.Next(entries[:i+1], deltas[i], f.pause), nil
@@ -169,6 +163,21 @@ func (f *topFollower) build(ctx context.Context, tip Tip, depth int) error {
 		f.publish(&top.Step{View: view, Log: tip.Log})
 	}
 	return err
+}
+
+// askSubtrees shows use how some partitions change up to each of some entries, from the one before or from nothing.
+func (f *topFollower) askSubtrees(ctx context.Context, shape top.Shape, entries []kt.Position, partitions []int, use func(p epoch.Partition, i int, delta top.Delta)) error {
+	return f.askKeepers(ctx, keeperJob{
+		call: subtreesCall, serve: f.serveSubtrees, patience: subtreesPatience, perCall: max(subtreesPerCall/shape.Subtrees(), 1),
+		request: keeperRequest{depth: shape.Depth, entries: entries}, partitions: partitions,
+		use: func(p epoch.Partition, answer []byte) error {
+			each, err := shape.ParseDeltas(p, answer, len(entries))
+			for i := range each {
+				use(p, i, each[i])
+			}
+			return err
+		},
+	})
 }
 
 // step adds one entry, which the tip has.
@@ -192,6 +201,15 @@ func (f *topFollower) step(ctx context.Context, tip Tip) error {
 			return err
 		},
 	})
+	var unlisted []int             // the partitions whose new leaves the step lacks
+	if api.Is(err, api.TooLarge) { // as an import's epochs may be. The subtrees' values take bounded memory.
+		unlisted = slices.DeleteFunc(f.changedPartitions(tip, shape), func(p int) bool { return leaves[p] != nil })
+		err = f.askSubtrees(ctx, shape, []kt.Position{entry - 1, entry}, unlisted, func(p epoch.Partition, i int, delta top.Delta) {
+			if i == 1 {
+				deltas[p] = delta
+			}
+		})
+	}
 	if err != nil {
 		return err
 	}
@@ -203,7 +221,7 @@ func (f *topFollower) step(ctx context.Context, tip Tip) error {
 		return err
 	}
 	end("hash")
-	f.publish(&top.Step{View: view, Log: tip.Log, Continues: true, Changes: slices.Concat(leaves...)})
+	f.publish(&top.Step{View: view, Log: tip.Log, Continues: true, Partial: len(unlisted) > 0, Changes: slices.Concat(leaves...)})
 	end("patch")
 	return nil
 }

@@ -14,7 +14,7 @@ func TestOneCallCanCarryAPartitionsSubtrees(t *testing.T) {
 		for i := range head.States {
 			head.States[i].Census.Versions = 500_000_000
 		}
-		shape := top.Shape{Bits: bits, Depth: topDepth(head, 16<<30)}
+		shape := top.Shape{Bits: bits, Depth: topDepth(head, 16<<30, 1)}
 		if shape.Subtrees() > subtreesPerCall || bits >= 8 && shape.Depth != top.MaxDepth {
 			t.Errorf("with %d bits, the top has %d levels and a partition has %d subtrees", bits, shape.Depth, shape.Subtrees())
 		}

@@ -24,8 +24,9 @@ type Step struct {
 	// Continues reports that the step before was to one entry fewer, at the same depth. Without that,
 	// Changes is empty, and whatever was kept fresh by earlier steps is out of date.
 	Continues bool
-	// Changes has every leaf of the view's last entry, in order of key.
+	// Changes has every leaf of the view's last entry, in order of key, unless Partial says that some partitions had too many.
 	Changes []Change
+	Partial bool
 	// Kept has, in order, the entries of every view that may still be handed to a reader.
 	// A later step has only some of these, and later entries.
 	Kept []kt.Position
