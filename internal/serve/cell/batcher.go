@@ -81,6 +81,8 @@ type batcher struct {
 	*host.Rounds[blobs, []blobs]
 	intake intake
 	ended  atomic.Int64 // the uptime at which its last call did
+	// nearest is the least time that a call has taken, or zero. It tells of the peer's distance, and not of its load.
+	nearest atomic.Int64
 }
 
 func (c *Cell) batcher(to route) *batcher {
@@ -88,8 +90,14 @@ func (c *Cell) batcher(to route) *batcher {
 	if !ok {
 		fresh := &batcher{intake: intake{patience: patience[to.lane][1]}}
 		fresh.Rounds = host.NewRounds(c.env.Host, func(lists []blobs) ([]blobs, error) {
-			defer func() { fresh.ended.Store(int64(c.env.Host.Uptime())) }()
-			return c.carry(to, lists)
+			began := c.env.Host.Uptime()
+			answers, err := c.carry(to, lists)
+			ended := c.env.Host.Uptime()
+			if nearest := time.Duration(fresh.nearest.Load()); err == nil && (nearest == 0 || ended-began < nearest) {
+				fresh.nearest.Store(int64(ended - began))
+			}
+			fresh.ended.Store(int64(ended))
+			return answers, err
 		})
 		fresh.Rest = func(took time.Duration) time.Duration { return c.rest(to.lane, took) }
 		s, _ = c.batchers.LoadOrStore(to, fresh)

@@ -36,9 +36,9 @@ func (r *Reader) fetch(bits epoch.Bits) error {
 			return c.share(&s, pieces, tried, avoid)
 		},
 		Send: func(share *rpc.Share) func(time.Duration) error {
-			var least time.Duration
+			least := r.travel(share.Node)
 			if slow(share.Node) { // there is no quicker peer, so giving up early would gain nothing
-				least = limits[1]
+				least += limits[1]
 			}
 			in, entered := r.intake(share.Node), c.env.Host.Uptime()
 			in.enter(entered)
@@ -70,6 +70,18 @@ func (r *Reader) shareWithRoom(s *Scatter, avoid func(*layout.Node) bool) []rpc.
 		}
 		full = append(full, shares[i].Node)
 	}
+}
+
+// travel returns how long a search may spend on the network, since it waits for the call under way and then for its own.
+// A replica of a cell that is not like this one and in its region may be far away, until it has answered.
+func (r *Reader) travel(peer string) time.Duration {
+	nearest := time.Duration(r.cell.batcher(route{peer: peer, lane: r.lane}).nearest.Load())
+	if place := r.cell.Place(); nearest == 0 && place.Self.Role == layout.Replica {
+		if c := place.Log.CellOf(peer); c != nil && (!place.AtHome(c) || c.Lookups != place.Own().Lookups) {
+			nearest = slices.Max(patience[r.lane])
+		}
+	}
+	return nearest * 9 / 4
 }
 
 func (r *Reader) intake(peer string) *intake {

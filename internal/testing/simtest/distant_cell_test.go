@@ -8,14 +8,12 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/sim"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
-// The replica that is left must fetch the dead one's paths from abroad, with limits that were chosen for near peers.
+// The replica that is left must fetch the dead one's paths from abroad.
 func TestADistantLookupCellRefusesNoLookupWhileOneReplicaIsDead(t *testing.T) {
 	const symptom, lookups = "were refused with one replica dead", 400
-	knownbug.Expect(t, symptom)
 	c := start(t, 1, shape{logs: 1, sequencers: 1, cells: []int{1}, lookupCells: []int{2}, bits: 2})
 	c.accounts(8)
 	replicas := c.Layout.Log("old").LookupCells()[0].Replicas
