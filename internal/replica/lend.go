@@ -34,6 +34,9 @@ func lend[R any](ctx context.Context, r *Replica, q *paged.BorrowRequest, copyOf
 	if err := turn.Begin(); err != nil {
 		return nil, err
 	}
+	if err := v.Disk().AwaitLabel(q.Hash, &turn); err != nil {
+		return nil, err
+	}
 	var record store.Record
 	if err := loadLabel(v, r.bits, q.Hash, q.Size, &record); err != nil {
 		return nil, err

@@ -103,6 +103,7 @@ func (r *Replica) assemble(locator *cell.Locator, config *kt.Configuration, o Op
 		r.dropTops = r.cell.KeepTops(r.env.Disk)
 	}
 	r.holdings.standIn.Borrower = loan.New(r.env, ladderCall, r.holdings.lenders, (*ladder).bytes)
+	r.holdings.standIn.Wait = rpc.SilentAfter // a holder that lags may still answer the search itself
 	confirmed := func(head *epoch.Head) {
 		r.cell.Remember(head)
 		r.holdings.standIn.Forget()

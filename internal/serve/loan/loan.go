@@ -6,6 +6,7 @@ package loan
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -36,6 +37,8 @@ var borrowPatience = rpc.Patience{500 * time.Millisecond, 500 * time.Millisecond
 type Borrower[R any] struct {
 	// Class bounds the calls to each lender.
 	Class rpc.Class
+	// Wait is for how long after a loan began searches wait for it. It is host.Forever unless they can be passed on instead.
+	Wait time.Duration
 
 	env     *role.Env
 	call    rpc.Method[paged.BorrowRequest, R]
@@ -50,6 +53,7 @@ type Borrower[R any] struct {
 
 // loan is one call for a record, which all the searches that want that record share.
 type loan[R any] struct {
+	began  time.Duration // an uptime
 	done   chan struct{}
 	record *R // once done is closed; nil if no replica lent it
 }
@@ -59,7 +63,7 @@ type loan[R any] struct {
 func New[R any](env *role.Env, call rpc.Method[paged.BorrowRequest, R], lenders func(epoch.LabelHash) []string, length func(*R) int) *Borrower[R] {
 	return &Borrower[R]{
 		env: env, call: call, lenders: lenders, length: length, peers: env.Peers(), loans: map[paged.BorrowRequest]*loan[R]{},
-		Class: rpc.Class{Calls: 32, Queue: 256, Wait: 200 * time.Millisecond, Timed: true},
+		Class: rpc.Class{Calls: 32, Queue: 256, Wait: 200 * time.Millisecond, Timed: true}, Wait: host.Forever,
 	}
 }
 
@@ -77,7 +81,13 @@ func (b *Borrower[R]) Borrow(ctx context.Context, q *query.Query, size, reached 
 	case <-l.done:
 	default:
 		q.Turn.End()
-		if err := b.env.Host.Wait(ctx, l.done, host.Forever); err != nil {
+		limit := b.Wait
+		if limit != host.Forever {
+			limit = max(limit-(b.env.Host.Uptime()-l.began), 0)
+		}
+		if err := b.env.Host.Wait(ctx, l.done, limit); errors.Is(err, host.ErrTimeout) {
+			return nil, read.ErrNotHeld
+		} else if err != nil {
 			return nil, api.Errorf(api.Unavailable, "the caller has gone")
 		}
 	}
@@ -97,7 +107,7 @@ func (b *Borrower[R]) join(q *query.Query, size, reached kt.Size) *loan[R] {
 	defer b.mu.Unlock()
 	l := b.loans[request]
 	if l == nil {
-		l = &loan[R]{done: make(chan struct{})}
+		l = &loan[R]{began: b.env.Host.Uptime(), done: make(chan struct{})}
 		b.loans[request] = l
 		b.env.Host.Go(func() {
 			l.record = b.fetch(&request)

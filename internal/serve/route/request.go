@@ -201,6 +201,9 @@ func (x *request) meetsObstacle(it *item) bool {
 	if it.err != nil && !it.Writes() { // an update that failed here may yet be saved
 		it.obstacle = obstacleIn(it.err, x.Holds(x.view, &it.Query), !x.isBatch() && it.AsksCurrent())
 	}
+	if it.obstacle == late && it.Borrows && !x.isLookupServer() { // a replica borrows only to spare the holders
+		it.obstacle = notHeld
+	}
 	return it.obstacle != none
 }
 

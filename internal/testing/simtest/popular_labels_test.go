@@ -2,11 +2,13 @@ package simtest
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
@@ -125,5 +127,57 @@ func TestALookupIsPassedOnIfNoReplicaLendsTheLadder(t *testing.T) {
 	}
 	if c.searchAgain(other, label); refused == 0 {
 		t.Error("the replica asked for no loan")
+	}
+}
+
+func TestAPopularLabelsLookupsOutlastTroubleWithItsLoans(t *testing.T) {
+	lateFeed := func(c *cluster, delay time.Duration, servers ...string) {
+		c.Net.Delay = func(m sim.Message) time.Duration {
+			if m.Method == protocol.Pull.Name && m.Answer && slices.Contains(servers, m.To.Name) {
+				return delay
+			}
+			return 0
+		}
+	}
+	for name, test := range map[string]struct {
+		strike  func(c *cluster, borrower string, holders []string)
+		longest time.Duration
+	}{
+		"the holders hang": {func(c *cluster, _ string, holders []string) {
+			for _, name := range holders {
+				c.Machine(name).Pause()
+			}
+		}, time.Second},
+		"the holders lag":       {func(c *cluster, _ string, holders []string) { lateFeed(c, 900*time.Millisecond, holders...) }, 400 * time.Millisecond},
+		"the borrower is stuck": {func(c *cluster, borrower string, _ []string) { lateFeed(c, time.Hour, borrower) }, 3 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startLookupCells(t, 4)
+			label := c.accounts(1)[0]
+			_, other := c.holderAndOther(label)
+			c.Sleep(2 * time.Second)
+			c.searchAgain(other, label)
+			log := c.Layout.Log("old")
+			test.strike(c, other, layout.Names(log.EntranceHolders()[log.PartitionBits.OfLabel(c.placementHash(label))]))
+			var (
+				slowest        time.Duration
+				ended, refused int
+			)
+			const lookups = 1500
+			for range lookups {
+				c.Operator.Host.Go(func() {
+					began := c.Elapsed()
+					if _, err := c.RoundTrip(ctx, other, new(searchLatest(label))); err != nil {
+						refused++
+					}
+					slowest, ended = max(slowest, c.Elapsed()-began), ended+1
+				})
+				c.Sleep(30 * time.Millisecond)
+			}
+			c.eventually(time.Minute, "the lookups end", func() bool { return ended == lookups })
+			if t.Logf("%d were refused, and the slowest took %v", refused, slowest); refused > 0 || slowest > test.longest {
+				t.Fail()
+			}
+		})
 	}
 }
