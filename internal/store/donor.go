@@ -26,6 +26,8 @@ var (
 const (
 	keepForClone   = 2 * time.Minute
 	entriesPerCall = 1 << 15
+	// feedWait is shorter than any caller's limit.
+	feedWait = time.Second
 )
 
 // offer is what a donor holds.
@@ -115,22 +117,43 @@ func ServeDonor(mux *rpc.Mux, current func() *Store, salvage func() *Salvage) {
 	give(mux, either, vouchCall, vouch)
 	give(mux, either, confirmCall, confirm)
 	give(mux, either, entriesCall, donor.entries)
-	give(mux, either, feedCall, donor.feed)
+	feedCall.HandleHolding(mux, func(ctx context.Context, q *feedRequest) (feed *epoch.Feed, release func(), err error) {
+		d := either()
+		if s, open := d.(*Store); open {
+			if release, err = s.BeginFeed(ctx); err != nil {
+				return nil, nil, err
+			}
+		}
+		feed, err = answerFrom(d, q, donor.feed)
+		return feed, release, err
+	})
+}
+
+var errFeeding = api.Errorf(api.Overloaded, "this replica is reading its journal for others")
+
+// BeginFeed waits for a turn to read the journal for a peer and encode that, which takes several times the memory of what is read.
+// Unless it fails, the caller must release the turn.
+func (s *Store) BeginFeed(ctx context.Context) (release func(), err error) {
+	if s.feeding.Take(ctx, feedWait) != nil {
+		return nil, errFeeding
+	}
+	return s.feeding.Release, nil
 }
 
 func give[D comparable, Q, A any](mux *rpc.Mux, current func() D, m rpc.Method[Q, A], serve func(D, *Q) (*A, error)) {
-	m.Handle(mux, func(_ context.Context, q *Q) (*A, error) {
-		var none D
-		d := current()
-		if d == none {
-			return nil, errNoStock
-		}
-		answer, err := serve(d, q)
-		if err != nil && !isBusy(err) && !api.Is(err, api.TooLarge) {
-			return nil, api.Errorf(api.Unavailable, "%v", err)
-		}
-		return answer, err
-	})
+	m.Handle(mux, func(_ context.Context, q *Q) (*A, error) { return answerFrom(current(), q, serve) })
+}
+
+func answerFrom[D comparable, Q, A any](d D, q *Q, serve func(D, *Q) (*A, error)) (*A, error) {
+	var none D
+	if d == none {
+		return nil, errNoStock
+	}
+	answer, err := serve(d, q)
+	if err != nil && !isBusy(err) && !api.Is(err, api.TooLarge) {
+		return nil, api.Errorf(api.Unavailable, "%v", err)
+	}
+	return answer, err
 }
 
 // Donate answers a call for a copy from whichever store current returns, and has that store keep its

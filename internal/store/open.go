@@ -134,6 +134,7 @@ func newStore(h host.Host, disk host.Disk, config Config, names []string, writab
 		shelf: shelf{host: h, disk: disk, config: config.withDefaults(), readOnly: !writable}, journal: j, erasing: journal.Erasures{},
 		withheld: map[epoch.Partition][]epoch.LabelHash{},
 		saving:   host.NewSlots(h, 1, math.MaxInt), naming: host.NewSlots(h, 1, math.MaxInt), writing: host.NewSlots(h, 1, math.MaxInt),
+		feeding: host.NewSlots(h, 1, math.MaxInt),
 	}
 	s.tip.Store(&tip{})
 	return s, nil

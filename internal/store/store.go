@@ -93,6 +93,7 @@ type Store struct {
 	journal *journal.Journal
 	log     *logfile.Log
 	reader  logfile.Reader
+	feeding *host.Slots // see BeginFeed
 
 	holding atomic.Pointer[holding]
 	strays  atomic.Bool // see HasStrays

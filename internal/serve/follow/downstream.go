@@ -30,16 +30,16 @@ func (f *Follower) incomingAfter(after epoch.Cursor) *epoch.Pulled {
 }
 
 // relayFeed answers a Pull.
-func (f *Follower) relayFeed(ctx context.Context, q *protocol.PullRequest) (*epoch.Feed, error) {
-	feed, err := f.awaitFeed(ctx, q)
+func (f *Follower) relayFeed(ctx context.Context, q *protocol.PullRequest) (*epoch.Feed, func(), error) {
+	feed, release, err := f.awaitFeed(ctx, q)
 	if err == nil {
 		q.Select(feed)
 	}
-	return feed, err
+	return feed, release, err
 }
 
 // awaitFeed reads this replica's journal, unless the last epoch will do.
-func (f *Follower) awaitFeed(ctx context.Context, q *protocol.PullRequest) (*epoch.Feed, error) {
+func (f *Follower) awaitFeed(ctx context.Context, q *protocol.PullRequest) (_ *epoch.Feed, release func(), err error) {
 	waited := f.until(ctx, protocol.PullWait, func() bool {
 		have := f.State().Cursor
 		return have.Epochs > q.After.Epochs || have.Heads > q.After.Heads || f.incomingAfter(q.After) != nil
@@ -47,15 +47,18 @@ func (f *Follower) awaitFeed(ctx context.Context, q *protocol.PullRequest) (*epo
 	st, next := f.open.Load(), f.incomingAfter(q.After)
 	switch {
 	case st == nil || f.State().Phase == protocol.Forked || !st.Range().Covers(q.Range):
-		return nil, api.Errorf(api.Unavailable, "this replica has no feed for those partitions")
+		return nil, nil, api.Errorf(api.Unavailable, "this replica has no feed for those partitions")
 	case waited != nil:
-		return &epoch.Feed{}, nil
+		return &epoch.Feed{}, nil, nil
 	case next != nil && next.Range.Covers(q.Range):
-		return &epoch.Feed{Epochs: []epoch.Epoch{next.Within(q.Range)}}, nil
+		return &epoch.Feed{Epochs: []epoch.Epoch{next.Within(q.Range)}}, nil, nil
+	}
+	if release, err = st.BeginFeed(ctx); err != nil {
+		return nil, nil, err
 	}
 	feed, err := st.ReadFeed(q.After, q.Range)
 	if errors.Is(err, store.ErrTrimmed) {
-		return nil, api.Errorf(api.NotFound, "epoch %d is no longer in this replica's journal", q.After.Epochs)
+		return nil, release, api.Errorf(api.NotFound, "epoch %d is no longer in this replica's journal", q.After.Epochs)
 	}
-	return &feed, err
+	return &feed, release, err
 }

@@ -115,7 +115,7 @@ func New(env *role.Env, locator *cell.Locator, options Options) *Follower {
 
 // Relay starts answering the nodes that follow a replica, or are rebuilt from it.
 func (f *Follower) Relay(mux *rpc.Mux) {
-	protocol.Pull.Handle(mux, f.relayFeed)
+	protocol.Pull.HandleHolding(mux, f.relayFeed)
 	protocol.Renew.HandleFrom(mux, f.Leases.Relay)
 	protocol.SealedLease.Handle(mux, f.Leases.RelaySealed)
 	protocol.ReadFence.Handle(mux, f.Leases.ServeFence)

@@ -77,12 +77,27 @@ func (m Method[Q, A]) Handle(mux *Mux, serve func(context.Context, *Q) (*A, erro
 
 // HandleFrom is Handle for a call whose answer depends on who makes it.
 func (m Method[Q, A]) HandleFrom(mux *Mux, serve func(context.Context, layout.Identity, *Q) (*A, error)) {
+	m.handle(mux, func(ctx context.Context, caller layout.Identity, q *Q) (*A, func(), error) {
+		a, err := serve(ctx, caller, q)
+		return a, nil, err
+	})
+}
+
+// HandleHolding is Handle for large answers. Any release that serve returns is called once the answer has been encoded, or has failed.
+func (m Method[Q, A]) HandleHolding(mux *Mux, serve func(context.Context, *Q) (a *A, release func(), err error)) {
+	m.handle(mux, func(ctx context.Context, _ layout.Identity, q *Q) (*A, func(), error) { return serve(ctx, q) })
+}
+
+func (m Method[Q, A]) handle(mux *Mux, serve func(context.Context, layout.Identity, *Q) (*A, func(), error)) {
 	mux.routes.Store(m.Name, route{m.Callers, m.Foreign, m.Unlisted, func(ctx context.Context, caller layout.Identity, request, out []byte) ([]byte, error) {
 		q, err := decode[Q](request)
 		if err != nil {
 			return nil, api.Errorf(api.Invalid, "%s: %v", m.Name, err)
 		}
-		a, err := serve(ctx, caller, q)
+		a, release, err := serve(ctx, caller, q)
+		if release != nil {
+			defer release()
+		}
 		if err != nil {
 			return nil, err
 		}
