@@ -12,7 +12,6 @@ import (
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/sim"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
@@ -48,14 +47,13 @@ func (f *watchedReadsFile) ReadAt(to []byte, offset int64) (int, error) {
 // Each answer may take several MiB while it is made, so a donor that makes any number at once passes its memory.
 func TestADonorMakesOnlyAFewFeedsAtOnce(t *testing.T) {
 	const symptom, followers = "all were being answered at once", 32
-	knownbug.Expect(t, symptom)
 	var holding atomic.Bool
-	var reading atomic.Int64
+	var reading, arrived atomic.Int64 // the latter counts the calls that are reading, or were refused
 	all, release := context.WithTimeout(t.Context(), time.Minute)
 	defer release()
 	disk := watchedReads{sim.NewDisk(1), func() {
 		if holding.Load() && all.Err() == nil {
-			if reading.Add(1) == followers {
+			if reading.Add(1); arrived.Add(1) == followers {
 				release()
 			}
 			<-all.Done()
@@ -69,7 +67,12 @@ func TestADonorMakesOnlyAFewFeedsAtOnce(t *testing.T) {
 	request := wire.Append(nil, &feedRequest{after: epoch.Cursor{Epochs: 1, Heads: 1}, part: s.Range()})
 	var calls sync.WaitGroup
 	for range followers {
-		calls.Go(func() { _, _ = mux.Serve(t.Context(), layout.Identity{Role: layout.Replica}, feedCall.Name, request) }) // it may refuse the excess
+		calls.Go(func() {
+			_, err := mux.Serve(t.Context(), layout.Identity{Role: layout.Replica}, feedCall.Name, request)
+			if isBusy(err) && arrived.Add(1) == followers { // it may refuse the excess
+				release()
+			}
+		})
 	}
 	if calls.Wait(); reading.Load() >= followers {
 		t.Errorf("%d followers called, and %s", followers, symptom)
