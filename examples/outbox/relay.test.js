@@ -428,6 +428,14 @@ test("an edit undoes no phone's revocation that a backup has kept", { timeout: 3
   assert.deepEqual(await failed(), []);
 });
 
+async function recoverWithNoTrace(folder, keyferry, backup, head) {
+  await keyferry("down");
+  for (const node of await readdir(join(folder, "cluster"))) {
+    if (node.startsWith("old-")) await rm(join(folder, "cluster", node, "data"), { recursive: true, force: true });
+  }
+  await keyferry("recover", "--backup", backup, "--without-witnesses", "--head", head);
+}
+
 test("no row undoes a phone's revocation that a recovery has lost with no trace", { timeout: 300_000 }, async (t) => {
   const { sql, folder, keyferry, relay, set, lookUp, failed } = await startService(t);
   await sql("INSERT INTO accounts VALUES ('alice', 'first')");
@@ -438,11 +446,7 @@ test("no row undoes a phone's revocation that a recovery has lost with no trace"
   await sql("INSERT INTO accounts VALUES ('bob', 'stolen')");
   await relay();
   for (const label of ["alice", "bob"]) await keyferry("update", "--device", label, label, "revoked by a phone");
-  await keyferry("down");
-  for (const node of await readdir(join(folder, "cluster"))) {
-    if (node.startsWith("old-")) await rm(join(folder, "cluster", node, "data"), { recursive: true, force: true });
-  }
-  await keyferry("recover", "--backup", backup, "--without-witnesses", "--head", `old=${tree_size}:${root}`);
+  await recoverWithNoTrace(folder, keyferry, backup, `old=${tree_size}:${root}`);
   await sql(await recoveryStep());
   await sql("SELECT reset_keys('carol', 'signed up')");
   await relay();
@@ -453,6 +457,27 @@ test("no row undoes a phone's revocation that a recovery has lost with no trace"
   await sql("SELECT reset_keys(label, 'confirmed') FROM accounts");
   await relay();
   assert.deepEqual(await failed(), []);
+});
+
+test("a reset that is still queued is held after a recovery only by TRUNCATE fresh", {
+  timeout: 300_000,
+}, async (t) => {
+  const { sql, folder, keyferry, relay, lookUp } = await startService(t);
+  await sql("INSERT INTO accounts VALUES ('held', 'first'), ('repeated', 'first')");
+  await relay();
+  const backup = join(folder, "backup");
+  const [{ tree_size, root }] = JSON.parse(await keyferry("backup", "--to", backup)).logs;
+  await sql("SELECT reset_keys(label, 'stolen') FROM accounts");
+  await writeFile(join(folder, "sent"), (await sql("TABLE dump")).map((row) => `${row.line}\n`).join(""));
+  await keyferry("publish", join(folder, "sent")); // as a relay does that is killed once it has sent
+  for (const label of ["held", "repeated"]) await keyferry("update", "--device", label, label, "revoked by a phone");
+  await recoverWithNoTrace(folder, keyferry, backup, `old=${tree_size}:${root}`);
+  await sql("DELETE FROM fresh WHERE label = 'held'"); // what the README's TRUNCATE does, for this account alone
+  await relay();
+  assert.doesNotMatch(await lookUp("held"), /stolen/);
+  await t.test("and with no such step", { todo: "a known issue" }, async () => {
+    assert.doesNotMatch(await lookUp("repeated"), /stolen/);
+  });
 });
 
 test("a bulk change reads no row of the outbox twice, though that was empty", { timeout: 60_000 }, async (t) => {
