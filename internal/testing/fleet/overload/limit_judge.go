@@ -72,6 +72,8 @@ func (f *findings) ofPowerCut() []string {
 func (f *findings) ofAftermath() []string {
 	const most = 1.1
 	var r rules
+	// A power cut takes the lookups that were in flight too.
+	r.require(f.Limit.Calm.MissedShare < 0.001 || f.Trigger == powerCut && f.Limit.Calm.MissedShare < 0.01, "lookups were already missed before the fault")
 	r.require(f.Limit.Last.Bytes <= most*f.Limit.Calm.Bytes, "answers stayed longer")
 	r.require(f.Limit.Last.Micros <= most*f.Limit.Calm.Micros, "answers stayed dearer")
 	return r

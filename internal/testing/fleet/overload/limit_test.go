@@ -36,7 +36,9 @@ func TestALullShorterThanTenSecondsEndsNoOutage(t *testing.T) {
 // Each strike has findings that are just within its limits, and changes that each break one.
 func TestEachLimitOfAStrikeFailsItAlone(t *testing.T) {
 	type change = func(*findings)
-	aftermath := []change{func(f *findings) { f.Limit.Last.Bytes = 111 }, func(f *findings) { f.Limit.Last.Micros = 111 }}
+	aftermath := []change{
+		func(f *findings) { f.Limit.Last.Bytes = 111 }, func(f *findings) { f.Limit.Last.Micros = 111 }, func(f *findings) { f.Limit.Calm.MissedShare = 0.001 },
+	}
 	oneServer := []change{func(f *findings) { f.Limit.WorstShare = 0.001 }, func(f *findings) { f.Limit.UpdateGap = 1 }}
 	cases := map[string]struct {
 		within change
