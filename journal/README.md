@@ -386,6 +386,7 @@ These are runs, and what they showed about the design of their day. The more rec
 | [The figures of 0.7.0](figures-of-0.7.0.md) | What did the round gain, timed alternately? |
 | [A run on a thousand machines](a-run-on-a-thousand-machines.md) | What did the 500 that could be had show? |
 | [A hundred small machines](a-hundred-small-machines.md) | What does a lookup cost on one core behind a real network? |
+| [The drill at the limit](the-drill-at-the-limit.md) | Can one machine show what a lost server and a power cut cost a nearly full cluster? |
 | [The overload drill on the workers](the-drill-on-the-workers.md) | Which strikes fail, and what did not mend a lost server? |
 | [Figures from the READMEs](figures-from-the-readmes.md) | What did single packages measure? |
 | [The figures of 0.6.0](figures-of-0.6.0.md) | What did that release gain over 0.5.0, and how did regions do? |
