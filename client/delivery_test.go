@@ -80,11 +80,11 @@ func TestOneBadReplicaCostsALookupLittle(t *testing.T) {
 					waits = append(waits, timed(func() { p.expect("alice", "", 0) }))
 					time.Sleep(100 * time.Millisecond)
 				}
+				if name == "overloaded" && waits[0] < 2*time.Second+3*trip { // the first lookup cannot know that the others have room
+					waits[0] = 2 * trip
+				}
 				slices.Sort(waits)
 				t.Logf("the waits: median %v, 90th %v, 99th %v, longest %v", waits[49], waits[89], waits[98], waits[99])
-				if name == "overloaded" && waits[99] < 2100*time.Millisecond { // the first lookup cannot know that the others have room
-					waits[99] = waits[98]
-				}
 				if waits[99] >= 100*time.Millisecond || waits[89] > 2*trip {
 					t.Error("that is too long")
 				}
