@@ -49,7 +49,8 @@ func TestARecoveryWithoutWitnessesAsksBeforeItEndsALogAtAStaleCopy(t *testing.T)
 			r.Sleep(refillTime)
 			job := unnamed(r.job("new", stale))
 			job.Unwitnessed = true
-			r.refuses(job, fmt.Sprintf("To give those updates up, say --head old=%d:%x", stale.head.Size, stale.head.Root))
+			r.refuses(job, "or it had none. Updates that were confirmed after that head would be lost. Give later copies with --copy. "+
+				fmt.Sprintf("To give those updates up, say --head old=%d:%x", stale.head.Size, stale.head.Root))
 			r.recover(trusting(job, stale))
 		})
 	}

@@ -82,8 +82,11 @@ func TestAWitnessThatHasLostItsMemoryDoesNotShowThatNoHeadFollowed(t *testing.T)
 					restore(m, earlier.disks[m.Name])
 				}
 				r.Sleep(2 * refillTime)
-				job := unnamed(r.job("new", stale))
-				r.refuses(job, "too few witnesses can say whether the log went on")
+				job, why := unnamed(r.job("new", stale)), "too few witnesses can say whether the log went on"
+				if !isBackup {
+					why += ", since they are lost or have empty or old disks, or it had none"
+				}
+				r.refuses(job, why)
 				r.recover(trusting(job, stale))
 			})
 		}

@@ -296,6 +296,9 @@ func (r *rescue) refuses(job *recovery.Recovery, why string) {
 		if err == nil || !strings.Contains(err.Error(), why) {
 			r.t.Fatalf("got %v, want a refusal that says %q", err, why)
 		}
+		if unwitnessedEnd.MatchString(err.Error()) && !strings.Contains(why, "or it had none") {
+			r.t.Fatalf("got only the last question, which gives the same advice as the earlier ones: %v", err)
+		}
 	}
 }
 
