@@ -455,6 +455,7 @@ All the reviewers and testers were models.
 | [A review of the voters' stores, and a voter that never caught up](a-review-of-the-voters-stores.md) | Are the changes to the stores safe, and why did one voter stay behind? |
 | [Reviewing the caches, the roll and the packets](reviewing-the-caches-the-roll-and-the-packets.md) | Do the caches change a verdict, or can a sleeper be lost? |
 | [Restoring the eased tests of 0.7.0](restoring-the-eased-tests-of-0.7.0.md) | What had each lost, and does the product pass it again? |
+| [A second reading of the tests at the limit](a-second-reading-of-the-tests-at-the-limit.md) | Which changed tests are weaker, and does that hide a regression? |
 | [What we ran after the fixes to leases](leases-after-the-fixes.md) | Which seeds and cases cover those fixes? |
 
 ## Bugs
