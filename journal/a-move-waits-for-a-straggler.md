@@ -50,3 +50,10 @@ By then the slow voter's backlog exists. So the known issue is back in the READM
 
 The replaced test stays, and is again expected to fail. Its seed, times, bytes a second and assertion are the original's. Its fault is milder, and rightly:
 the original could pass only by signing a head that one cell had applied. The replacement fails on today's code and passed with the crawl, so it tells a fix from none.
+
+## No rule can meet both targets
+
+The move of those tests feeds the new log 19,000 bytes a second for 67 s, and the slow voter takes 8,000. Once a second cell has failed, a head needs the slow one to hold every epoch.
+Borrowing another cell's hashes would not help, since the bytes themselves have not arrived. To be ready within 15 s whenever the failure comes, that voter may never be more than 120,000 bytes behind.
+The move then takes at least 144 s, where 80% of its usual pace allows 95. So one of three things must give: the pace beside a slow voter, the time to the next head, or a head's two copies.
+We built nothing further. With five voting cells, one slow and one dead leave a majority.
