@@ -14,6 +14,11 @@ listing, publishing, the registrar's pages, and whatever the operator asks of an
 
 The full link may be the replica's. So a mover keeps a late page, and then prefers other replicas as if the call had failed.
 
+**What the first fix broke.** It made every bulk call patient. The fence's tester, a model, slowed only the path from a mover to one replica, and a thousand accounts stayed frozen for over a minute, where 0.7.0 turned to another replica.
+A call now waits only if one of its method has been given up since any other node answered in time, and none has within the last limit. That move ends 19 s after the path slows, for a replica of either log.
+At first any timely answer counted. On the mover's own slow link, short queues gave such answers all the time, and the pace fell from 200 labels a second to 60. So a node whose link was lately full does not count.
+`TestBulkCallsLeaveASlowLinkWhileAnotherNodeAnswersInTime` covers the slow path.
+
 **Options.**
 
 | Option | Verdict |
@@ -23,7 +28,7 @@ The full link may be the replica's. So a mover keeps a late page, and then prefe
 | Cancel a call that is given up | A new kind of frame needs a new protocol name, and a page that takes longer than the limit would still never arrive. |
 | Mark every call | A lookup's calls must leave a slow link for another replica. |
 
-**Figures,** on real processes with the tester's scripts. The move ends in 64 s, with the link at 96% both ways. The auditor is level 20 s after its return. The backfill ends in 86 s, and is sent 30 MB for 29 MB on disk.
+**Figures,** on real processes with the tester's scripts. The move reaches 200 labels a second within 20 s, which fills the link. With the first fix, the auditor is level 20 s after its return, and the backfill ends in 86 s, having been sent 30 MB for 29 MB on disk.
 
 **Cost.** Two readings of the clock for each frame that arrives in pieces, and each write of over 16 KiB, between nodes. An edge's pipeline does not pay it.
 The simulated network has no bandwidth, so no seed covers this.

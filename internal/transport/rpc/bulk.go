@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"context"
 	"sync"
 	"time"
 )
@@ -8,6 +9,7 @@ import (
 // A call that is given up is not cancelled, so its bytes still cross the link, ahead of those of the call that repeats it.
 // Once a link has more queued than it carries within the calls' limit, no call would ever end in time again. So the
 // limit of a bulk call starts again while its connection waits for the link. A node that is dead or stuck earns no such time.
+// The slow link may be that one node's, so a call waits only once giving up has been tried, and while no other node does better.
 
 const (
 	// longestBulk bounds a bulk call, however slow the link.
@@ -17,6 +19,52 @@ const (
 )
 
 type bulkKey struct{}
+
+// bulkRecord is how a client's calls of one bulk method have gone. Its times count from firstHeartbeat.
+type bulkRecord struct {
+	mu      sync.Mutex
+	givenUp time.Duration // when one was last given up on a full link
+	timely  [2]struct {   // the last two connections to answer one in time, the latest first
+		on *session
+		at time.Duration
+	}
+}
+
+func (r *bulkRecord) answeredInTime(on *session) {
+	if full := time.Duration(on.foundFull.Load()); full > 0 && time.Since(firstHeartbeat)-full < longestBulk {
+		return // it is no better, and its queue was only short
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.timely[0].on != on {
+		r.timely[1] = r.timely[0]
+	}
+	r.timely[0].on, r.timely[0].at = on, time.Since(firstHeartbeat)
+}
+
+// waitsOn decides the fate of a call whose limit has just run out on a full link.
+func (r *bulkRecord) waitsOn(on *session, limit time.Duration) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	other, now := r.timely[0], time.Since(firstHeartbeat)
+	if on.foundFull.Store(int64(now)); other.on == on {
+		other = r.timely[1]
+	}
+	if other.at < r.givenUp && (other.on == nil || now-other.at > limit) {
+		return true
+	}
+	r.givenUp = now
+	return false
+}
+
+// bulkRecordOf returns nil for a call that is not bulk.
+func (s *session) bulkRecordOf(ctx context.Context, method string) *bulkRecord {
+	if !s.shared || ctx.Value(bulkKey{}) == nil {
+		return nil
+	}
+	record, _ := s.client.bulk.LoadOrStore(method, new(bulkRecord))
+	return record.(*bulkRecord)
+}
 
 // stopwatch adds up the time during which anybody has started it. Its zero value is ready for use.
 type stopwatch struct {

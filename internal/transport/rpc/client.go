@@ -79,6 +79,8 @@ type Client struct {
 	sweeper  sync.Once
 	ctx      context.Context
 	cancel   context.CancelFunc
+
+	bulk sync.Map // of *bulkRecord, by method
 }
 
 // destination names one connection. Its lane is commonLane, urgentLane, or the name of the only method that it carries.

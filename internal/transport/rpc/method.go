@@ -31,7 +31,7 @@ type Method[Q, A any] struct {
 	Foreign bool
 	// Unlisted admits a node that the layout no longer lists. The call must concern nothing but that node.
 	Unlisted bool
-	// Bulk marks a call that carries a page, and that is made again if it fails. Its limit starts again while the link is full.
+	// Bulk marks a call that carries a page, and that is made again if it fails. Its limit starts again while the link is full, unless another node does better.
 	Bulk bool
 }
 

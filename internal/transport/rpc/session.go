@@ -40,6 +40,7 @@ type session struct {
 	peer        []*x509.Certificate
 
 	answers     atomic.Int64 // including those to calls that were given up
+	foundFull   atomic.Int64 // the time since firstHeartbeat at which a bulk call last ran out of time on a full link
 	quick, slow *pace        // nil if every call leaves at once
 
 	callsMu  sync.Mutex
@@ -164,21 +165,24 @@ func (s *session) call(ctx context.Context, w *waiter, request []byte) ([]byte, 
 
 func (s *session) await(ctx context.Context, w *waiter) (frame, error) {
 	var inTransit time.Duration
-	bulk := s.shared && ctx.Value(bulkKey{}) != nil
-	if bulk {
+	bulk := s.bulkRecordOf(ctx, w.method)
+	if bulk != nil {
 		inTransit = s.inTransit.read()
 	}
 	for waited, next := time.Duration(0), w.Limit; ; w.timer.Reset(next) {
 		select {
 		case f := <-w.answer:
+			if bulk != nil && waited == 0 && f.kind == kindAnswer {
+				bulk.answeredInTime(s)
+			}
 			return f, nil
 		case <-ctx.Done():
 			return frame{}, ctx.Err()
 		case <-w.timer.C:
 		}
-		if waited += next; bulk && waited < longestBulk {
+		if waited += next; bulk != nil && waited < longestBulk {
 			before := inTransit
-			if inTransit = s.inTransit.read(); inTransit-before > next/fullShare {
+			if inTransit = s.inTransit.read(); inTransit-before > next/fullShare && bulk.waitsOn(s, w.Limit) {
 				next = w.Limit
 				continue
 			}
