@@ -15,8 +15,11 @@ The machine was crowded, so the designs ran in pairs at the same time. Trust the
 | Second holders fill, two runs | 2,650, then 4,949; 2,777, then 5,338 | 198; 244 | 613, then 915; 565, then 903 | +5%; +2% |
 | And stand-ins that borrow, two runs | 2,847, then 3,111; 2,768, then 3,060 | about 550 in each | 631, then 996; 560, then 874 | +27%; +23% |
 | **Second holders fill, staggered cuts, and relief** | 3,056, then 3,664 | 135 | 519, then 576 | +3% |
+| The same, with the replica paused | 2,816, then 3,086 | 160 | 523, then 598 | −3% |
 
-The last row had a first version of the plan, which evened out the loads and not the gains.
+The first run with relief had an earlier plan, which evened out the loads and not the gains. The last ran alone, on the final code.
+
+A cluster of 0.7.0 with two lookup cells of four then rolled to this release, node by node, under 500 lookups a second through edges of this release. It kept its cuts and its format. Each cell was then widened to five, which staggered it. No lookup failed, and under 0.05% of the updates, if any.
 
 ## The options
 
