@@ -9,6 +9,7 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
@@ -57,6 +58,23 @@ func TestNoAccountStaysFrozenAfterMostVotersRestartInAMove(t *testing.T) {
 			c.expectNoFrozenAccount(labels)
 		})
 	}
+}
+
+func TestNoAccountStaysFrozenAfterAReseedInAMove(t *testing.T) {
+	knownbug.Expect(t, "accounts stay frozen")
+	c, labels := movingAtFive(t, 1, 1, 1)
+	c.Machine("old-lookup-1").PowerCut()
+	c.watchPuts(func(_ *sim.Machine, intent protocol.Intent, _ protocol.Item) bool {
+		return intent != protocol.Tombstone
+	})
+	c.Sleep(3 * time.Second) // so that some are frozen
+	c.loseSequencers("old")
+	c.Net.Intercept = nil
+	c.reseedAll("old")
+	c.Machine("old-lookup-1").PowerCut() // which that has started
+	c.persist(func() error { return c.operator.Resume(ctx, "old") })
+	c.Sleep(2 * c.Layout.Log("old").IdleLease)
+	c.expectNoFrozenAccount(labels)
 }
 
 // A voter that starts later was told of no fence, and may be replaced in its turn before it has the epoch.
