@@ -1,6 +1,6 @@
 # The drill at the limit
 
-**Open.** Can one machine show what [27 machines did](the-round-of-bugs.md) to a nearly full cluster? For a power cut, it can. For a lost server it shows the counts, but the share that is missed
+**Open.** Can one machine show what [27 machines did](faults-at-a-quarter-of-the-size.md) to a nearly full cluster? For a power cut, it can. For a lost server it shows the counts, but the share that is missed
 still depends on what else the host runs. No run showed a wrong answer.
 
 Every figure is from one run, on seven cores of a host whose load average was 50 to 280. The same search took the servers from 240 to 350 µs as that changed.
@@ -50,7 +50,7 @@ So a return no longer costs more than the absence, and a power cut costs half as
 
 ## A whole run
 
-This was 11325262 on seed 60311, beside the whole test suite.
+This was 11325262 on seed 60311, beside the whole test suite. We stopped it in its last strike.
 
 | Strike | Missed before it | In it | After it |
 | --- | --- | --- | --- |
@@ -59,6 +59,9 @@ This was 11325262 on seed 60311, beside the whole test suite.
 | `cut-server` | 1% | 18% | 6.5% |
 | `cut-zone` | 7% | 21% | 6.7% |
 | `backlog` | 16% | 0.2% | 32%, and 83 devices gave up |
+
+`double` met its limits, with 2,857 answered a second of a capacity of 2,870, and 0.79 tries. So by then the base load was 87% of the capacity, and not two thirds.
+After `power-cut`, nearly every lookup was answered from about 160 s on. But no ten seconds were free of misses when we stopped the run at 200 s, with 84% moved, and 2,100 devices still waited to monitor.
 
 From `cut-server` on, the cluster was over its limit with no fault, so those rows say nothing of their faults. The drill now says so. The host was slow, and by then over half of the labels had moved, each of which makes more lookups ask both logs.
 The shares should perhaps follow that.
