@@ -47,6 +47,8 @@ type clearing struct {
 	silent          []string                  // see protocol.Clearing
 	unconfirmed     []string
 	awaitsLeases    bool
+	untold          []string // the voters for lack of which the last forewarning failed
+	untoldFor       int      // how many have failed in a row
 
 	// Only keepClearing uses these uptimes.
 	advanced   time.Duration // at which no acknowledgement was last missing
@@ -279,6 +281,9 @@ func (c *clearing) describe(status *protocol.Clearing, now *view, log *layout.Lo
 	defer c.mu.Unlock()
 	if !now.Clearing.Started {
 		status.Unconfirmed = c.unconfirmed
+	}
+	if c.untoldFor >= untoldEpochs && !now.Plan.Paused {
+		status.Untold = c.untold
 	}
 	status.AwaitsLeases = c.awaitsLeases
 	status.Silent = slices.DeleteFunc(slices.Clone(c.silent), func(name string) bool { return !now.Clearing.Has(state.Leaseholder{Name: name}) })

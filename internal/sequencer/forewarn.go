@@ -57,7 +57,25 @@ func (l *leader) tellVoters(ctx context.Context, g *state.Clearing, log *layout.
 		}
 		return nil
 	})
+	var untold []string
+	for i, replica := range replicas {
+		if !allowed && !knows[i] && !cannot[i] {
+			untold = append(untold, replica.Name)
+		}
+	}
+	l.clearing.noteUntold(untold)
 	return inMostCells(log, replicas, func(i int) bool { return knows[i] }), allowed
+}
+
+// untoldEpochs is for how many epochs in a row the fence stays, before the operator is told which voters it waits for.
+const untoldEpochs = 3
+
+func (c *clearing) noteUntold(voters []string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.untold, c.untoldFor = voters, c.untoldFor+1; len(voters) == 0 {
+		c.untoldFor = 0
+	}
 }
 
 // fenceForLeases returns the furthest fence that a voter may have been told of.

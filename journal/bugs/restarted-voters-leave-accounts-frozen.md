@@ -32,6 +32,8 @@ and never uses it once clearing has started. It now holds 2^62 plus the rank. Th
 | Wait only briefly, and use late answers in the next epoch. | The pacer counts from the last fence, so distant voters would halve the pace. |
 
 **What failed.** The first version forewarned the fence that the pacer asked for, which the plan bounds only later. In a pause, writable labels then needed the leader, as `TestOnlyAFrozenLabelWaitsForTheLatestHead` showed.
+The fence's tester, a model, then cut the leader's calls to two voters that could still call it. The move stood, and `status` said that nothing was needed. After three such epochs it now names the voters,
+as `TestTheLeaderNamesTheVotersThatItCannotForewarn` checks. The leader does not give way for this alone.
 
 **What is left.** While a voter of 0.7.0 is needed for the majority, or the leader runs 0.7.0, an epoch is not forewarned, and the bug stays. Such a leader's leases do not name F either.
 That matters only if it leads while the forewarned epoch awaits its head, most voters start without that epoch and are replaced in their turn, and an upgraded leader then takes over.

@@ -15,6 +15,9 @@ func uncleared(leader *protocol.SequencerState) string {
 		return ""
 	case len(c.Unconfirmed) > 0:
 		return fmt.Sprintf("every sequencer must once be seen to run this release: upgrade or start %s", strings.Join(c.Unconfirmed, ", "))
+	case len(c.Untold) > 0:
+		return fmt.Sprintf("the leader, %s, cannot call %s, and most voters must first hear of the next labels: mend those links, or restart the leader",
+			leader.Leader, strings.Join(c.Untold, ", "))
 	case len(c.Silent) > 0 && c.Cleared <= leader.Move.Marks.Fenced:
 		return fmt.Sprintf("%s may still answer for the next labels, and must first acknowledge the move: start, reconnect or upgrade each, "+
 			"or switch its machine off and run `keyferry migrate resume --is-off %s`", strings.Join(c.Silent, ", "), strings.Join(c.Silent, ","))

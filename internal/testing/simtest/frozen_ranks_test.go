@@ -77,6 +77,23 @@ func TestNoAccountStaysFrozenAfterAReseedInAMove(t *testing.T) {
 	c.expectNoFrozenAccount(labels)
 }
 
+func TestTheLeaderNamesTheVotersThatItCannotForewarn(t *testing.T) {
+	c, _ := movingAtFive(t, 1, 1, 1)
+	cut := []string{"old-b-1", "old-c-1"}
+	untold := func() []string { return status(c, protocol.SequencerStatus, c.leader("old").Name).Clearing.Untold }
+	c.Net.Intercept = func(m sim.Message) bool {
+		return m.Method != protocol.Forewarn.Name || !slices.Contains(cut, m.To.Name)
+	}
+	if c.Sleep(10 * time.Second); !slices.Equal(untold(), cut) {
+		t.Errorf("it names %v", untold())
+	}
+	c.Net.Intercept = nil
+	if c.Sleep(5 * time.Second); len(untold()) > 0 {
+		t.Errorf("it still names %v", untold())
+	}
+	c.eventually(2*time.Minute, "all have moved", func() bool { return c.progress().Done })
+}
+
 // A voter that starts later was told of no fence, and may be replaced in its turn before it has the epoch.
 func TestALeaseNamesTheFenceOfTheEpochThatAwaitsItsHead(t *testing.T) {
 	c, _ := movingAtFive(t, 1, 1, 1)

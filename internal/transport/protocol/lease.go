@@ -123,6 +123,8 @@ type Clearing struct {
 	AwaitsLeases bool `json:"awaits_leases,omitempty"`
 	// Silent names the servers whose acknowledgement is overdue. Only a leader sets it.
 	Silent []string `json:"silent,omitempty"`
+	// Untold names the voters that do not answer Forewarn, if the fence stands for lack of them. Only a leader sets it.
+	Untold []string `json:"untold,omitempty"`
 	// Removed names the leaseholders that the layout no longer lists. They will never acknowledge, though none may be overdue yet. Only a leader sets it.
 	Removed []string `json:"removed,omitempty"`
 	// Released names the layout's former servers that are no longer leaseholders. Only a leader sets it.
