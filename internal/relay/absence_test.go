@@ -173,3 +173,20 @@ func TestAPopularLabelCostsNoLookupWhileNobodyLends(t *testing.T) {
 		t.Errorf("%d of 8,000 lookups failed, the first with %v", len(failures), failures[0])
 	}
 }
+
+func TestALookupIsRepeatedThoughItsHedgeWasRefusedToo(t *testing.T) {
+	w := start(t)
+	holders, calls := w.holders("alice"), 0
+	w.refuse = func(url string, q *api.Request) error {
+		if q.Op != api.OpSearch || !slices.Contains(holders, url) {
+			return nil
+		}
+		calls++
+		w.Sleep(time.Duration(130-50*calls) * time.Millisecond) // both refuse before a second hedge is due
+		return api.Errorf(api.Behind, "late")
+	}
+	w.LeastHedge = 60 * time.Millisecond
+	if sent, _, err := w.ask(searchFor("alice"), phone); err != nil || len(sent) != 3 || calls != 2 {
+		t.Errorf("%d calls, %d of them to holders, gave %v", len(sent), calls, err)
+	}
+}

@@ -199,7 +199,7 @@ func (c *call) choose(_ []int, tried []string) []rpc.Share {
 // send implements rpc.Job.Call.
 func (c *call) send(ctx context.Context, s *rpc.Share, limit time.Duration) error {
 	a, vouched := &c.room.attempt, c.vouched && c.renewed.Load() != nil
-	number := c.attempts.Add(1)
+	number, repeat := c.attempts.Add(1), c.refused.Load() // a hedge that began before any refusal is no repeat
 	if number > 1 {
 		a = &attempt{request: c.request}
 		a.request.Room = nil // the first attempt may still write there
@@ -245,12 +245,12 @@ func (c *call) send(ctx context.Context, s *rpc.Share, limit time.Duration) erro
 	case api.ReasonOf(err) == api.UnknownPath: // its files lack the log, or another log has its address
 		return errNoServer
 	case api.ReasonOf(err) == api.NotHeld && !request.Direct: // the server has asked its peers already
-	case api.ReasonOf(err) == api.NotHeld:
-		if !c.refused.Swap(true) { // as it is, so that the server keeps its own labels' lookups
-			return err
-		}
+	case api.ReasonOf(err) == api.NotHeld && repeat:
 		err = errNoLoan
-	case c.class == lookupClass && mayDifferElsewhere(err) && c.refused.Swap(true): // a lookup is repeated once
+	case c.class == lookupClass && mayDifferElsewhere(err): // a lookup is repeated once
+		if c.refused.Store(true); !repeat {
+			return err // as it is, so that a server which cannot borrow keeps its own labels' lookups
+		}
 	case api.AsError(err).Code.Temporary():
 		return err
 	}
