@@ -124,6 +124,8 @@ func (g *Gateway) serveStream(w http.ResponseWriter, r *http.Request) {
 	w.Header()["Date"] = nil
 	w.WriteHeader(c.Response.StatusCode())
 	_, _ = w.Write(c.Response.Body()) // a caller that has gone needs no answer
+	// What is left is in a buffer of net/http, which the place pays for. Only places are taken back from a caller that does not read.
+	c.ResetUserValues()
 	// net/http would send a short reply after the stream had given up its place, and wait a minute for a caller that does not read.
 	_ = http.NewResponseController(w).Flush()
 }

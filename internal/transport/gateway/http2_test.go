@@ -195,10 +195,7 @@ func TestARefusedUploadIsReadBeforeItsRefusalIsDelayed(t *testing.T) {
 func TestAStreamKeepsItsPlaceUntilItsReplyIsRead(t *testing.T) {
 	const requests = 100
 	r := newRigOf(t, patient{}, 1, 1<<30, mirror, func(c *Config) { c.HTTP2, c.Certificate = true, nil })
-	dialer := &http.Transport{Protocols: new(http.Protocols), HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: 1}}
-	dialer.Protocols.SetUnencryptedHTTP2(true)
-	conn := must(dialer.NewClientConn(t.Context(), "http", r.address))
-	defer conn.Close()
+	conn := r.dialWithWindow(1)
 	for range requests {
 		response, err := conn.RoundTrip(must(http.NewRequest(http.MethodPost, "http://"+r.address+"/unknown", nil)))
 		if err != nil {
@@ -209,4 +206,37 @@ func TestAStreamKeepsItsPlaceUntilItsReplyIsRead(t *testing.T) {
 	if counted := r.connections.streams.Load(); counted != requests {
 		t.Errorf("%d of %d unread replies are counted", counted, requests)
 	}
+}
+
+// One caller gives each reply a window of one byte. Its streams' places pay for those replies, and the memory for requests stays free.
+func TestUnreadRepliesLeaveRoomForAnotherCaller(t *testing.T) {
+	heads := func(_ context.Context, _ *api.Request, _ *token.Pass, out []byte) (api.Reply, error) {
+		return api.Reply{Body: append(out, "heads"...)}, nil
+	}
+	r := newRigOf(t, patient{}, 1, 4<<20, heads, func(c *Config) { c.HTTP2, c.Certificate, c.Memory = true, nil, 1<<30 })
+	ask := func(conn *http.ClientConn) int {
+		response, err := conn.RoundTrip(must(http.NewRequest(http.MethodPost, "http://"+r.address+api.PathPrefix+string(api.OpDistinguished), strings.NewReader("\x00\x00"))))
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { response.Body.Close() })
+		return response.StatusCode
+	}
+	silent := r.dialWithWindow(1)
+	for range mostStreams / 2 {
+		if ask(silent) != http.StatusOK {
+			break
+		}
+	}
+	if status := ask(r.dialWithWindow(streamWindow)); status != http.StatusOK {
+		t.Errorf("beside %d unread replies, another caller got status %d", r.connections.streams.Load(), status)
+	}
+}
+
+func (r *rig) dialWithWindow(window int) *http.ClientConn {
+	dialer := &http.Transport{Protocols: new(http.Protocols), HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: window}}
+	dialer.Protocols.SetUnencryptedHTTP2(true)
+	conn := must(dialer.NewClientConn(r.Context(), "http", r.address))
+	r.Cleanup(func() { conn.Close() })
+	return conn
 }
