@@ -60,7 +60,9 @@ type sent struct {
 	api.Request
 }
 
-func start(t *testing.T) *world {
+func start(t *testing.T) *world { return startIn(t, "") }
+
+func startIn(t *testing.T, region string) *world {
 	w := &world{World: sim.New(t, 1), t: t, logs: map[string]*kttest.Log{}, delays: map[string]time.Duration{}}
 	w.Layout, w.refuse = new(layout.Cluster), func(string, *api.Request) error { return nil }
 	w.addLog("old")
@@ -68,7 +70,7 @@ func start(t *testing.T) *world {
 	w.Relay = relay.New(relay.Options{
 		Host: w.Operator.Host, Send: w.send, Seeds: func() []string { return w.seeds }, Logger: slog.New(slog.DiscardHandler),
 		Token: func(context.Context) (string, error) { return "edge's", nil }, Adopt: func(*relay.Cluster) error { return nil },
-		Full: func(url string) bool { return slices.Contains(w.full, url) },
+		Full: func(url string) bool { return slices.Contains(w.full, url) }, Region: region,
 	})
 	if _, err := w.search("alice", phone); !errors.Is(err, relay.ErrNoRoutes) || w.Ready() {
 		t.Fatalf("before it ran, the relay was ready or gave %v", err)
