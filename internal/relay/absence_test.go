@@ -190,3 +190,25 @@ func TestALookupIsRepeatedThoughItsHedgeWasRefusedToo(t *testing.T) {
 		t.Errorf("%d calls, %d of them to holders, gave %v", len(sent), calls, err)
 	}
 }
+
+func TestAHolderThatFailedMonitoringIsAskedWhenNobodyLends(t *testing.T) {
+	w := start(t)
+	holders := w.holders("alice")
+	w.refuse = func(url string, q *api.Request) error {
+		switch {
+		case q.Op == api.OpRoutes:
+			return nil
+		case q.Op != api.OpSearch:
+			return api.Errorf(api.Unavailable, "no replica answers")
+		case !slices.Contains(holders, url):
+			return api.NotHeld.Refusal("")
+		}
+		return nil
+	}
+	if _, _, err := w.ask(monitor, owner); err == nil {
+		t.Fatal("the monitoring was answered")
+	}
+	if calls, _, err := w.ask(searchFor("alice"), phone); err != nil {
+		t.Errorf("%d calls gave %v", len(calls), err)
+	}
+}
