@@ -44,6 +44,7 @@ Where a later entry changed part of a decision, the row says so.
 
 | Entry | The question |
 | --- | --- |
+| [Faults at a quarter of the size](faults-at-a-quarter-of-the-size.md) | Why did a server's return cost more than its absence, and what do faults cost now? |
 | [The main job](main-job.md) | Which one job ranks the designs? |
 | [Topology](topology.md) | Whole copies on big machines, or cells of small ones? **Since then:** Cells still store the log, but [Lookup servers](lookup-servers.md) took over the reads. |
 | [Names and folders](names-and-folders.md) | What did the private words become, and how are the packages grouped? |

@@ -52,3 +52,41 @@ The old log's copy took 110 to 150 s, with no idle time on the voters, of which 
 The backlog of 42,000 monitoring devices then displaced no lookup, and an answer was back at 5.0 kB after 40 s, against 4.4 before.
 
 We stopped there. No answer was wrong, and all 10,084,883 labels passed the final check. The run cost 58 core-hours.
+
+## The second run: the faults cost their share
+
+This was 1dd925b5 with the seed 5528017, once, on other machines. It has [the fixed order of classes](bugs/backlogs-displaced-lookups.md), [one hop](one-hop.md) and [the windows for many edges](windows-stay.md).
+The lookup servers were 24 to 30% idle, and the voters 7 to 15%. A share is that of the worst ten seconds, generators' stalls included.
+
+| Fault, for 30 s | 0.7.0 | Now | Target | Updates missed |
+| --- | ---: | ---: | ---: | ---: |
+| A lookup server is paused | 35% | **None** | 0.1% | None |
+| One is killed | 2.4% | **None** | 0.1% | None |
+| One is cut off | 12% and 20% | **0.05%** | 0.1% | None |
+| A zone is cut off: a voting cell, a machine of sequencers, and two neighbouring lookup servers | 34% | **0.64%** | 5 points | None |
+| One is paused in the wave | Not run | **None** | | None |
+
+Tries stayed at 1.00 to 1.03 for each log asked. In the zone's cut both holders of some labels were gone, and stand-ins made 0.09 calls to voters for each lookup. The move stood still meanwhile.
+
+**The power cut,** at 34% moved, lost every mirror, and the unsynced writes of the sequencers and witnesses. The machines restarted after 15 s, and the fleet vouched by itself.
+
+| From the restart | |
+| --- | --- |
+| 40 s | The voters have opened, and the new log's mirrors load in seconds. An eighth of the lookups are answered from then on. |
+| 130 to 160 s | The old log's mirrors finish. Until then, most updates are missed too. |
+| About 175 s | All but 3 of ten seconds' 500,000 lookups are answered, and after that all. The target is 180 s, so there is no margin. |
+| 175 to 210 s | A backlog of 40,000 monitoring devices drains at up to six times the usual rate, and displaces no lookup. |
+
+**Two targets were missed there.** Not all monitoring finished: 13,764 calls in the run ended as refused, nearly all as this outage ended.
+And a minute after it, an answer had 5.2 kB against 4.0 before, though its time was the same. It was back within a tenth after two minutes. We did not look into why.
+
+**The rest.** The seal cost 634 lookups, which timed out. All 500,000 sleepers closed in 257 s, at 2.6 ms and 85 kB each. Outside the faults, another 9,500 lookups were missed, nearly all never sent by a generator that had stalled for a second.
+No answer was wrong in 121 million lookups, and all 10,163,704 labels passed the final check. The power cut had ended the machines' echo servers, so there is no bare exchange. The run cost 100 core-hours.
+
+**The move took 35 minutes,** of which it stood still for about four. It made 7,500 labels a second at first and 4,500 later, where the first run made 11,000 and then, among faults, about 4,500.
+The machines differ, so this does not show whether the new order of classes slows a move. That needs both builds on one cluster.
+
+## What these runs leave open
+
+3. **Does a slight excess cost only its share, and does the final code still pass?** Twice the capacity was not offered. On one busy machine, [a slight excess lost a quarter of the lookups](the-drill-at-the-limit.md#a-whole-run), perhaps only because a share of a core looks like silence.
+   An edge's waits before a hedge have changed since 1dd925b5, and [each epoch of a move now forewarns the voters](bugs/restarted-voters-leave-accounts-frozen.md). A short run with more load, on whole cores, would answer both.

@@ -1,11 +1,11 @@
 # The round of bugs
 
-This round began at 0.7.0 (a753aa65), and has four parts. **One is done.** A part that CI refuses counts too.
+This round began at 0.7.0 (a753aa65), and has four parts. **Two are done.** A part that CI refuses counts too.
 
 | Part | Plan | State |
 | --- | --- | --- |
-| 1 | Every loss and wrong answer, the crashes of plain use, the refill and the edges' tops, and the eased tests | Done, but for what is listed below |
-| 2 | A nearly full cluster, and then the faults at a quarter of the size. The other outages. | Not begun |
+| 1 | Every loss and wrong answer, the crashes of plain use, the refill and the edges' tops, and the eased tests | Done |
+| 2 | A nearly full cluster, and then the faults at a quarter of the size. The other outages. | Done, but for what is listed below |
 | 3 | Fewer cores, ending with the full size | Not begun |
 | 4 | The bugs of that faster system, and the last checks | Not begun |
 
@@ -13,15 +13,19 @@ All testers and reviewers were models, and the classes are model-labelled. Class
 
 ## Start the next part here
 
-[The known issues](../docs/known-issues.md) list every open bug, worst first. Class 1 comes before the rest of this list.
+[The known issues](../docs/known-issues.md) list every open bug. Class 1 comes before the rest of this list.
 
-1. **Seven bugs that lose data or answer wrongly are open,** at the top of the known issues. They were met late, and **no fix has been tried for any.** Their files suggest one for most.
-   A few more of that class are known only by reading, and have no test. Each tester of the fixes found more, so test erasure, recovery and resignation again, and try the [leads](#leads-that-nobody-has-run-down).
-2. **The nearly full cluster** has had only its two small fixes, and those only on one machine. A server's return has no test, and its cause is unknown.
-3. **Nothing has timed the fixes together.** `drill wave` and `drill failover` have not run beside a753aa65. The change to leases may cost most, since a phone with a fast clock now needs the leader.
-4. **Fresh seeds are short of their goals.** The erasures have had 340, the recoveries 810 and the backups 200, of which two failed for their operator, against 1,000 each. The search for dishonest logs has had about 7,500, against 100,000. Most ran before the last fixes.
+1. **The seven losses and wrong answers that the first part left are fixed, and smaller ones remain.** The outbox example can publish a queued reset again after a lossy recovery, which a test shows.
+   By reading, an erasure can lose a later value beside a replica of 0.7.0, and an earlier machine can still speak for its replacement in three narrow ways.
+2. **A server's loss, its return and a zone's cut now [cost only their share](faults-at-a-quarter-of-the-size.md#the-second-run-the-faults-cost-their-share)** on 27 machines, so a smaller layout can be tried. A power cut takes just under three minutes.
+   **An excess of load is not shown to be safe.** On one busy machine a slight one [lost a quarter of the lookups](the-drill-at-the-limit.md#a-whole-run). Settle that before choosing a layout with little to spare.
+3. **Nothing has timed the fixes together.** A comparison of `drill wave` with a753aa65 timed out, since we gave each run only 100 s. The move on 27 machines was slow, and each of its epochs has since gained a round trip.
+4. **The rest of the work at the limit:** a cold start of 300 nodes does not finish on four cores. Ten of the gauged drill's 57 strikes have run, and three did worse than in 0.7.0. Only new lookup cells are staggered.
+   The request path has about 900 more lines than at a753aa65, where it was to have fewer.
+5. **Outages that were not begun:** witnesses and leases while the key service is down, a hybrid leader without large packets, a slow signer's lead, and the memory of a recovery from a theft. A lagging voter was tried, and its test conflicts with another.
+6. **Fresh seeds are short of their goals.** No simulation has had more than a few hundred on this part's code, and the search for dishonest logs about 6,000.
 
-No run on separate machines was made in this part.
+The runs on separate machines have cost 158 core-hours so far.
 
 ## The bugs that 0.7.0 was known to have
 
@@ -49,15 +53,32 @@ No run on separate machines was made in this part.
 | 2 | comeback/01 | [Fixed](bugs/passed-on-lookups-starved-the-refill.md) on one machine |
 | 3 | comeback/02 | [Fixed](bugs/an-outage-left-edges-with-shallow-tops.md) on one machine |
 | 2, 3 | cells/01 to 04; fringe/01, 02; handset/06, 08; large/01 to 05; life/01 to 03 and 05 to 07; public/02, 03, 05, 06; restore/03, 04, 16; signers/01, 04; suspects/07 to 09 | Fixed. Each has a file in [bugs/](bugs/) that names its case. |
-| 2 | suspects/05 | **Open.** [Its file](bugs/restarted-voters-leave-accounts-frozen.md) has the design to build. |
-| 2, 3 | signers/02, 03, 05, 06, 07; suspects/10, 11; life/04; trace/01; limits/01; a lost server; a backlog; many edges' windows | **Open,** each with an expected failure |
-| 2 | A lookup server's return | **Open,** with no test |
+| 2 | suspects/05 | [Fixed](bugs/restarted-voters-leave-accounts-frozen.md), but not after a reseed |
+| 2 | A lookup server's return; a lost server; a backlog; many edges' windows | [Fixed](faults-at-a-quarter-of-the-size.md). The windows were measured only in simulation. |
+| 2, 3 | suspects/10, 11; life/04; signers/06 | Fixed |
+| 2 | limits/01 | [Fixed](a-lost-replicas-lookups.md) for staggered cells, by counts. The case itself has not run. |
+| 3 | trace/01 | [Smaller](bugs/followers-took-a-voter-past-its-memory.md), but the case still fails |
+| 2, 3 | signers/02, 03, 05, 07 | **Open,** each with an expected failure |
 | | Two false alarms | **Open.** [No client can tell them from a lie](two-false-alarms-that-stay.md). |
 | | The flaky test | [Fixed](bugs/a-tests-flag-raced-with-the-clients-task.md) |
 
-## What testers found in this part
+## What testers found in the second part
 
-| Tester of | Finds | Of class 1 | Still open |
+| Tester of | Minutes | Finds | Of class 1 | Still open |
+| --- | ---: | ---: | ---: | --- |
+| The core, with a record checked against the promises | 57 | 4 | 0 | An earlier machine that runs 0.7.0 |
+| Clients and connectors | 55 | 10 | 0 | Large values hide a thief's key in a sealed log, on a slow link |
+| The operator's tools, by the manual | 56 | 7 | 0 | A cancelled recovery's tiles; padding that `status` does not show; a dropped token key at an edge |
+| The fixes to erasure, recovery and phones | 12 | 3 | 1 | A false flag after `Unexpect`; a damaged later copy is still refused |
+| The fixes to votes and the fence | 30 | 3 | 0 | A reseed beside a dead server. A move waits while the leader cannot call most voters, which `status` now says. |
+| The changes to the request path | 29 | 4 | 0 | A distant holder is asked before a near stand-in |
+
+Eight of the last ten finds were made by this part's own changes. No new tester has tried the fixes of the clients' and the operator's finds, or the last fixes of the fence and the edge.
+[A second reader](a-second-reading-of-the-tests-at-the-limit.md) judged the tests that changed until 57a2b7ec. Two are weaker because the product changed, and the known issues say how.
+
+## What testers found in the first part
+
+| Tester of | Finds | Of class 1 | Open at its end |
 | --- | --- | --- | --- |
 | The core, with a record checked against the promises | 5 | 0 | Three, which slow links or a distant cell cause |
 | Clients and connectors | 9 | 7 | None |
@@ -82,14 +103,17 @@ Most were the same mistake on a path that the fix had not reached: a label that 
 Each bug's file has its own cost, and [the changelog](../CHANGELOG.md) the steps that users must take. These matter most:
 
 - A phone whose clock is a lease fast needs the leader for every lookup. So does every phone, once the log has signed nothing for a lease.
-- A contact that saw a recovery's loss must check that label once, even after an honest repair. Once a sound value has been seen, the revived one is not flagged if it is written again, as it was in 0.7.0.
+- A contact that saw a recovery's loss must check that label once, even after an honest repair.
 - A flooded phone now keeps 24 MiB of a label's changes. Its app peaked at 261 MiB in large/02.
 - `publisher/` holds the key to the record of erasures, so its thief can read their references.
 - The repeat of an erasure that no node heard may need `--including-later`. `recover` asks more questions.
 - The longest seal of a log with a signer takes two hours, where it took ten minutes.
 - `init` removes no replica while its log is down.
+- Where phones can write, the outbox example needs each account's next change confirmed after a lossy recovery. A recovery without witnesses needs `--head`.
+- A move waits for any server that the leader cannot call, and each epoch that advances the fence costs a round trip to the voters.
+- A phone that one overloaded server refuses may wait two seconds, where it asked another at once.
 
-## Tests that changed
+## Tests that changed in the first part
 
 [The eased tests](restoring-the-eased-tests-of-0.7.0.md) are restored, but for what that entry lists. These others changed with a fix, and a model that had not written the change read each:
 
@@ -104,7 +128,7 @@ Each bug's file has its own cost, and [the changelog](../CHANGELOG.md) the steps
 | The case public/01 | An adapted copy | Stricter |
 | The case life/03 | An adapted copy adds `--log` | As strict |
 
-## Cases
+## Cases in the first part
 
 The cases of the fixed bugs above that need no idle machine passed together on 53cf70a1, life/03 as an adapted copy. That leaves out comeback, suspects/07 and suspects/08, which passed when each was fixed.
 Of 45 scripts of this part's fixed finds, 43 passed there. The slowed seal's fails, and one could not build its package without a network.
@@ -113,10 +137,10 @@ Of earlier releases' cases, the 100 under argued, forks, history, ledger, move, 
 ## Leads that nobody has run down
 
 - A host name that leads to both a replaced machine and its replacement may stop both. A replica that starts by copying asks no peer until it follows.
-- After `recover --stolen`, step 7 with later copies refuses, and advises keeping what they add. That is the thief's writes.
-- The outbox's statement for stale accounts may wait behind a long transaction, or deadlock with one.
-- A panic in an app's `Tokens` or `Archive` now happens on a task of its own, where the caller cannot recover it.
-- Nobody has flooded the JavaScript and mobile wrappers. The Swift example has never been compiled.
+- A leader of 0.7.0 gives leases without the forewarned fence. Beside a doubled voter, that may undercut the clearing of its ranks.
+- A recovery or a reseed under a running edge, which now sends the size that it has seen as a floor. Staggered cells under backup and recovery, or after `config/` is lost.
+- `recover` takes about four mappings for each partition and copy, which at 4,096 partitions may pass the system's limit. A replica's call that fails for want of descriptors can still lead to advice about `--lost`.
+- An emptied registrar took 61 s to refill 2,000 cohorts. A report of 32,769 changes blocks JavaScript for 3 s. The Swift example has never been compiled.
+- Audited logs with lost keys, hung PKCS#11 calls, and Vault's redirects. No run has lasted over an hour.
 - With two voters, one dead, and restarted sequencers, `init` once refused to remove the dead cell. Starting that cell empty cured it.
-- `status` calls a log that went by `--lost` retired. Answers from its seeds keep an edge ready, and an edge matches logs by name alone.
-- Two runs of the checker of promises across a roll failed its rules on backups and erasures. Its tester put that down to the checker's assuming 0.6.1, which nobody confirmed.
+- `status` calls a log that went by `--lost` retired, and an edge matches logs by name alone.
