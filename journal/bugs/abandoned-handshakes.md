@@ -14,3 +14,6 @@ We did not use the scheduler's class for phones' handshakes, since a crowd of ph
 **Still open: a cold start of 300 nodes has not been seen to finish.** With this fix, 302 nodes on four cores had not started after 200 s: 192 replicas, and 100 lookup servers.
 In a second try no process had had a second of processor time after a minute. Replicas could not join, since the sequencers did not answer in time. Each lookup server meanwhile surveys every replica,
 which takes 19,200 connections in all. We did not profile it, or run 0.7.0 beside it. The known issue stays.
+
+**The test crashed Go's race detector** in 6 of 64 runs, with a failed check inside ThreadSanitizer and no race. We think that two threads ran the simulated clock's timers at once.
+It now runs on one thread once the server has counted its processors, so its places, load and limits are the same. It then passed 192 runs of 192.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -82,6 +83,9 @@ func TestAStarvedNodeFinishesTheHandshakesOfACrowd(t *testing.T) {
 			<-processor
 			return r.server.Credentials()
 		}}).Serve(ctx, l)
+		// The server has counted its processors by now. Go's race detector can crash if threads run a bubble's timers at once.
+		synctest.Wait()
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 		var callers sync.WaitGroup
 		end := time.Now().Add(2 * peers * cost)
 		for range peers {
