@@ -62,6 +62,7 @@ var Clearing = []Bug{
 	}},
 	{"unrecorded-voters", []Edit{
 		{"internal/sequencer/voters.go", "g.Started && change.Changes(g)", "false && change.Changes(g)"},
+		{"internal/sequencer/forewarn.go", "return false, false", "return false, true"}, // or the fence would stand still
 	}},
 	{"ignored-forewarning", []Edit{
 		{"internal/serve/lease/fence.go", "max(s.fenced, *fence)", "max(s.fenced, 0)"},
