@@ -8,7 +8,7 @@ On 27 machines, 0.7.0 missed more lookups when a lookup server came back than wh
 1. **Why does a server's return cost more than its absence?** The first run is of 7a00dcaa, before any change for this. It samples every node's counters each second, and profiles them around the return. It ends as soon as that is answered.
 2. **Do the changes meet the targets for a nearly full cluster?** The second run repeats the faults, and goes on through the seal and the wave.
 
-Both runs are `drill wave --calm 60s --monitor-turn 2m` with leases of 30 s: 43 server cores, 10 million accounts and 50,000 lookups a second. The faults come from outside, in the move.
+The first two runs are `drill wave --calm 60s --monitor-turn 2m` with leases of 30 s: 43 server cores, 10 million accounts and 50,000 lookups a second. The faults come from outside, in the move.
 Traffic goes through tunnels that use the machines' own cores, and the hosts took 4 to 19% of the time. Machines differ by up to a factor of two, so two clusters are not alike.
 
 ## The first run: lateness was contagious
@@ -86,7 +86,26 @@ No answer was wrong in 121 million lookups, and all 10,163,704 labels passed the
 **The move took 35 minutes,** of which it stood still for about four. It made 7,500 labels a second at first and 4,500 later, where the first run made 11,000 and then, among faults, about 4,500.
 The machines differ, so this does not show whether the new order of classes slows a move. That needs both builds on one cluster.
 
-## What these runs leave open
+## A third question
 
 3. **Does a slight excess cost only its share, and does the final code still pass?** Twice the capacity was not offered. On one busy machine, [a slight excess lost a quarter of the lookups](the-drill-at-the-limit.md#a-whole-run), perhaps only because a share of a core looks like silence.
    An edge's waits before a hedge have changed since 1dd925b5, and [each epoch of a move now forewarns the voters](bugs/restarted-voters-leave-accounts-frozen.md). A short run with more load, on whole cores, would answer both.
+
+### The third run: an excess does not collapse
+
+This was 70967de7, with `drill move --calm 30s` and the seed 9041763, once, on a third set of machines. In place of more load, we took more servers away. They were 37% idle at first, and 29% at the last fault.
+
+| Fault, for 30 s | The others' idle time | Worst ten seconds | Tries for each log asked |
+| --- | ---: | ---: | ---: |
+| One lookup server of seven is paused | | None missed | 1.00 |
+| Two are | 20% | 3 lookups | 1.00 |
+| Three are | 8% | **16%** | 0.85 to 0.98 |
+| The zone is cut off, as before | | 50 lookups | 1.00 |
+| One is cut off, while its host takes 60% of another's time | 10 to 14% | **1.5%** | 1.00 to 1.02 |
+
+No update was missed. With three away, the edges held the excess back, the four that were left answered 41,000 to 47,000 lookups a second, and nothing was missed from ten seconds after the return.
+We did not measure those four's capacity, so we cannot say that they reached nine tenths of it. The repeats that one machine showed did not appear. Twice the capacity has still not been offered.
+
+**The last row misses the target of 0.1%.** It was two faults by chance, and three quarters of its misses were at the slow server. Lookups no longer spill past slow holders, which may be the price of that.
+
+The move made about 8,500 labels a second with its forewarnings, between the earlier runs' paces. No answer was wrong in 28 million lookups, and all 10,038,197 labels passed the final check. The run cost 36 core-hours.

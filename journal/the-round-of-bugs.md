@@ -18,14 +18,17 @@ All testers and reviewers were models, and the classes are model-labelled. Class
 1. **The seven losses and wrong answers that the first part left are fixed, and smaller ones remain.** The outbox example can publish a queued reset again after a lossy recovery, which a test shows.
    By reading, an erasure can lose a later value beside a replica of 0.7.0, and an earlier machine can still speak for its replacement in three narrow ways.
 2. **A server's loss, its return and a zone's cut now [cost only their share](faults-at-a-quarter-of-the-size.md#the-second-run-the-faults-cost-their-share)** on 27 machines, so a smaller layout can be tried. A power cut takes just under three minutes.
-   **An excess of load is not shown to be safe.** On one busy machine a slight one [lost a quarter of the lookups](the-drill-at-the-limit.md#a-whole-run). Settle that before choosing a layout with little to spare.
-3. **Nothing has timed the fixes together.** A comparison of `drill wave` with a753aa65 timed out, since we gave each run only 100 s. The move on 27 machines was slow, and each of its epochs has since gained a round trip.
+   **A lost server beside a slow one cost 1.5%,** and [three of seven 16%](faults-at-a-quarter-of-the-size.md#the-third-run-an-excess-does-not-collapse), with no repeats. On one busy machine a slight excess [lost a quarter](the-drill-at-the-limit.md#a-whole-run).
+3. **The fixes together cost nothing that a small drill shows.** Three alternating runs of `drill wave --scale 0.001` closed in 1.08 to 1.48 s on 70967de7, and in 1.25 to 1.79 on a753aa65. The servers took 103 to 108 s, against 99 to 120.
+   An update's p99 was 1.72 to 2.02 s, against 1.69 to 1.80, perhaps for the move's new round trip. `drill failover` has not run, and the move on 27 machines took 35 minutes.
 4. **The rest of the work at the limit:** a cold start of 300 nodes does not finish on four cores. Ten of the gauged drill's 57 strikes have run, and three did worse than in 0.7.0. Only new lookup cells are staggered.
    The request path has about 900 more lines than at a753aa65, where it was to have fewer.
 5. **Outages that were not begun:** witnesses and leases while the key service is down, a hybrid leader without large packets, a slow signer's lead, and the memory of a recovery from a theft. A lagging voter was tried, and its test conflicts with another.
 6. **Fresh seeds are short of their goals.** No simulation has had more than a few hundred on this part's code, and the search for dishonest logs about 6,000.
 
-The runs on separate machines have cost 158 core-hours so far.
+The runs on separate machines have cost 194 core-hours so far.
+
+**A planted bug that no seed catches holds CI up for an hour, in silence.** The forewarning hid `unrecorded-voters`, and we saw that only after 30 minutes. Run `make test-planted-sim` after any change to the fence.
 
 ## The bugs that 0.7.0 was known to have
 
