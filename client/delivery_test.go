@@ -81,7 +81,7 @@ func TestOneBadReplicaCostsALookupLittle(t *testing.T) {
 					time.Sleep(100 * time.Millisecond)
 				}
 				if name == "overloaded" && waits[0] < 2*time.Second+3*trip { // the first lookup cannot know that the others have room
-					waits[0] = 2 * trip
+					waits[0] = min(waits[0], 99*time.Millisecond)
 				}
 				slices.Sort(waits)
 				t.Logf("the waits: median %v, 90th %v, 99th %v, longest %v", waits[49], waits[89], waits[98], waits[99])

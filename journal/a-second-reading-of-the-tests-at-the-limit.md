@@ -34,3 +34,14 @@ The verdicts come from reading. Only the tests that were tightened again were ru
 - A phone that the log has not answered within the last second waits one to two seconds after one overloaded replica's refusal, even if the others have room.
   The test shows that once, since it looks up every 100 ms. A real phone is usually that idle. In return a refused lookup makes two tries, and not up to 15.
 - Lookups stay with holders that all answer slowly, even while the next tier is quick. The deleted test required the opposite. [One hop](one-hop.md) has the reasons.
+
+## Later changes
+
+Another model read the changes after 57a2b7ec, and ran nothing.
+
+| Test | Verdict |
+| --- | --- |
+| The planted bug `unrecorded-voters`, which now also gets past the forewarning | As strict |
+| The crowd of handshakes, on one thread | As strict, but for parallel interleavings |
+| `TestOnlyBulkCallsOutlastTheirLimitOnAFullLink` | Weaker, since any call may be repeated once. That now needs a time-out, but the repeats are still not counted. |
+| `TestOneBadReplicaCostsALookupLittle` | It counted the first lookup as a quick one in the 90th percentile, and no longer does. |

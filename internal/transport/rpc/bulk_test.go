@@ -67,7 +67,7 @@ func TestOnlyBulkCallsOutlastTheirLimitOnAFullLink(t *testing.T) {
 			}
 			err := host.Each(host.OS{}, test.pages, test.pages, func(int) error {
 				_, err := read.Call(t.Context(), c, "server", &None{}, limit)
-				if err != nil { // one is given up, in case another node does better
+				if errors.Is(err, host.ErrTimeout) { // one is given up, in case another node does better
 					_, err = read.Call(t.Context(), c, "server", &None{}, limit)
 				}
 				return err
