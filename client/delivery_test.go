@@ -80,7 +80,7 @@ func TestOneBadReplicaCostsALookupLittle(t *testing.T) {
 					waits = append(waits, timed(func() { p.expect("alice", "", 0) }))
 					time.Sleep(100 * time.Millisecond)
 				}
-				if name == "overloaded" && waits[0] < 2*time.Second+3*trip { // the first lookup cannot know that the others have room
+				if name == "overloaded" && waits[0] <= 2*time.Second+4*trip { // the first lookup cannot know that the others have room
 					waits[0] = min(waits[0], 99*time.Millisecond)
 				}
 				slices.Sort(waits)

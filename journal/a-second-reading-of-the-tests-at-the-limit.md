@@ -45,3 +45,6 @@ Another model read the changes after 57a2b7ec, and ran nothing.
 | The crowd of handshakes, on one thread | As strict, but for parallel interleavings |
 | `TestOnlyBulkCallsOutlastTheirLimitOnAFullLink` | Weaker, since any call may be repeated once. That now needs a time-out, but the repeats are still not counted. |
 | `TestOneBadReplicaCostsALookupLittle` | It counted the first lookup as a quick one in the 90th percentile, and no longer does. |
+
+That last test then failed about one run in 1,000, with or without that change. The first reader's bound of 2 s and three round trips was one trip short of the longest jitter and a lookup's four trips.
+It now allows four, which is still under its author's 2.1 s, and passed 32,000 runs. Nobody else has read that correction.
