@@ -27,20 +27,21 @@ const (
 	newLeader    = "new-leader"
 	voterMachine = "voter-machine" // every node on the machine of the old log's first replica
 	lookupServer = "lookup-server" // the old log's first
+	lookupPause  = "lookup-pause"  // the old log's second, which is stopped and then goes on with all that it knew
 	// These also take the nodes' files out of the system's cache.
 	machinePower = "machine-power" // as voterMachine
 	tierPower    = "tier-power"    // every replica of the old log
 	twentieth    = "twentieth"     // every node on one machine in twenty
 )
 
-var scheduledTargets = []string{oldLeader, newLeader, voterMachine, lookupServer, machinePower, tierPower, twentieth}
+var scheduledTargets = []string{oldLeader, newLeader, voterMachine, lookupServer, lookupPause, machinePower, tierPower, twentieth}
 
 // lostResidue chooses the twentieth: a rack, where machines are numbered across twenty racks. It takes two holders
 // of a partition only if their machines are a multiple of twenty apart.
 const lostResidue = 7
 
-// story loses a lookup server last, when the others have the least memory to spare.
-const story = "30:old-leader:20s,45:new-leader:20s,60:voter-machine:20s,75:lookup-server:40s"
+// story loses a lookup server last, when the others have the least memory to spare. Both faults of lookup servers outlast a lease of 30 s.
+const story = "15:lookup-pause:40s,30:old-leader:20s,45:new-leader:20s,60:voter-machine:20s,75:lookup-server:40s"
 
 const (
 	// A fault's period begins inFlight before the kill, since an operation counts in the second in which it was scheduled,
@@ -51,8 +52,8 @@ const (
 	longestOutage = measure.LongestFault - inFlight - aftermath
 )
 
-// ScheduledFault kills a target once some percentage of the labels has moved, or else some time after
-// the load has begun, and restarts it after a while.
+// ScheduledFault kills or pauses a target once some percentage of the labels has moved, or else some time after
+// the load has begun, and brings it back after a while.
 type ScheduledFault struct {
 	Percent float64
 	After   time.Duration
@@ -159,6 +160,8 @@ func (m *Machine) exposed(target string) []string {
 		names = layout.Names(m.ledLog(target).Sequencers)
 	case target == lookupServer && len(old.ReadTier()) > 0:
 		names = []string{old.ReadTier()[0].Process()}
+	case target == lookupPause && len(old.ReadTier()) > 1:
+		names = []string{old.ReadTier()[1].Process()}
 	case target == tierPower:
 		names = layout.Names(old.Replicas())
 	case target == twentieth && m.index%20 == lostResidue && m.Cluster == m.measured,
@@ -198,13 +201,17 @@ func (m *Machine) make(ctx context.Context, f ScheduledFault, progress io.Writer
 		}
 		names, period.Leader = []string{leader}, log.Name
 	}
-	period.What, period.Replica = fmt.Sprintf("kill %s %v at %s", f.Target, names, f.when()), period.Leader == ""
+	verb, strike := "kill", m.outage
+	if f.Target == lookupPause {
+		verb, strike = "pause", m.pause
+	}
+	period.What, period.Replica = fmt.Sprintf("%s %s %v at %s", verb, f.Target, names, f.when()), period.Leader == ""
 	if f.Target == tierPower || f.Target == twentieth { // every machine's account has the same name, so the report joins them
 		period.What, period.Replica = fmt.Sprintf("kill %s at %s", f.Target, f.when()), false
 	}
 	began := time.Now()
 	fmt.Fprintf(progress, "%s %s, for %v\n", began.UTC().Format(time.TimeOnly), period.What, f.Length)
-	restarted, err := m.outage(ctx, names, f)
+	restarted, err := strike(ctx, names, f)
 	period.Restart = measure.Span{From: restarted.Sub(began), To: time.Since(began)}
 	if period.Span = (measure.Span{From: -inFlight, To: period.Restart.To + aftermath}); f.After == 0 {
 		period.To = min(period.To, longestOutage+aftermath)
@@ -223,6 +230,17 @@ func (m *Machine) leaderOfWholeLog(ctx context.Context, log *layout.Log) string 
 		}
 	}
 	return leader
+}
+
+// pause stops one node's process, lets it go on after a while, and waits until it is ready.
+func (m *Machine) pause(ctx context.Context, names []string, f ScheduledFault) (resumed time.Time, _ error) {
+	err := m.Pause(names[0])
+	_ = host.Sleep(ctx, host.OS{}, f.Length) // the end of ctx only shortens the pause
+	resumed = time.Now()
+	if err := errors.Join(err, m.Resume(names[0])); err != nil {
+		return resumed, err
+	}
+	return resumed, m.WaitReady(ctx, names...)
 }
 
 // outage kills some nodes at once, restarts them after a while, and waits until they are ready.

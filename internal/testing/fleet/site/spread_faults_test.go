@@ -29,7 +29,7 @@ func TestEachFaultOfTheStoryFallsOnItsOwnMachines(t *testing.T) {
 			got[index] = append(got[index], len(m.exposed(f.Target)))
 		}
 	}
-	if want := map[int][]int{0: {0, 0, 3, 0}, 1: {0, 0, 0, 0}, 3: {1, 1, 0, 0}, 6: {0, 0, 0, 1}, 7: {0, 0, 0, 0}, 8: {0, 0, 0, 0}}; !reflect.DeepEqual(got, want) {
+	if want := map[int][]int{0: {0, 0, 0, 3, 0}, 1: {0, 0, 0, 0, 0}, 3: {0, 1, 1, 0, 0}, 6: {0, 0, 0, 0, 1}, 7: {1, 0, 0, 0, 0}, 8: {0, 0, 0, 0, 0}}; !reflect.DeepEqual(got, want) {
 		t.Errorf("nodes at risk, by machine: %v", got)
 	}
 }
