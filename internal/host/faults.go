@@ -29,7 +29,7 @@ func Resident(mapped []byte) []byte {
 		awaitPages(mapped)
 		pageWaits.Add(-1)
 		absent.setAll(mapped, false)
-	} else if isGuarded(first) || isShort() && rand.N(piecesPerSample) == 0 && !diskless.has(first) {
+	} else if isGuarded(first) || isShort() && rand.N(piecesPerSample) == 0 && onDisk.has(first) {
 		populate(mapped)
 	}
 	return mapped
@@ -59,7 +59,7 @@ func Touch(bytes []*byte) {
 	}
 	if load(bytes); isShort() {
 		for i := rand.N(bytesPerSample); i < len(bytes); i += bytesPerSample {
-			if page, _ := pagesOf(unsafe.Slice(bytes[i], 1)); !diskless.has(page) {
+			if page, _ := pagesOf(unsafe.Slice(bytes[i], 1)); onDisk.has(page) { // many are in the heap
 				populate(unsafe.Slice(bytes[i], 1))
 			}
 		}

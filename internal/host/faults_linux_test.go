@@ -207,6 +207,22 @@ func TestTheSystemIsToldOfReadsOnlyInAShortageAndOnlyOnADisk(t *testing.T) {
 	}
 }
 
+func TestTheSystemIsNotToldOfReadsOfOtherMemory(t *testing.T) {
+	page := hungPage(t) // telling the system of it would never end
+	absent.setAll(page, false)
+	for range 100 * piecesPerSample {
+		evicting.Store(true)
+		missing.Store(missingRounds)
+		done := make(chan struct{})
+		go func() { Resident(page); close(done) }()
+		select {
+		case <-done:
+		case <-time.After(time.Minute):
+			t.Fatal("the system was told of a page that is in no file")
+		}
+	}
+}
+
 func TestASurveyTellsWhetherAPageWasEvicted(t *testing.T) {
 	page := hungPage(t)
 	absent.setAll(page, false)

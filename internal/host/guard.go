@@ -49,7 +49,6 @@ func (d Dir) Guard() {
 func (f *osFile) noteView(view []byte) {
 	var info syscall.Stat_t
 	_ = syscall.Fstat(int(f.Fd()), &info) // the file has just been mapped
-	diskless.setAll(view, f.inMemory())
 	devices.Lock()
 	defer devices.Unlock()
 	devices.views[addressOf(view)] = deviceView{deviceOf(&info), view}
@@ -59,7 +58,6 @@ func (f *osFile) noteView(view []byte) {
 }
 
 func forgetView(view []byte) {
-	diskless.setAll(view, false)
 	devices.Lock()
 	defer devices.Unlock()
 	if devices.guarded[devices.views[addressOf(view)].device] {

@@ -154,7 +154,9 @@ func (f *osFile) Map(length int) ([]byte, error) {
 		return nil, &os.PathError{Op: "mmap", Path: f.Name(), Err: err}
 	}
 	_ = unix.Madvise(view, unix.MADV_RANDOM) // only advice
-	follow(view)
+	if !f.inMemory() {
+		follow(view)
+	}
 	f.noteView(view)
 	f.views = append(f.views, view)
 	return view, nil

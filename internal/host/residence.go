@@ -107,9 +107,9 @@ func Missing() bool { return missing.Load() > 0 }
 // isShort reports whether the system evicts pages that the process then needs. A full cache alone is no shortage.
 func isShort() bool { return evicting.Load() && Missing() }
 
-// diskless has the pages of the open views of files that are only in memory. The system cannot evict those.
-var diskless pageSet
+// onDisk has the pages that the system may evict. Those are in the open views, but not in those of files on tmpfs.
+var onDisk pageSet
 
 // Linux counts no read through a view as use, so it would evict the busiest pages as soon as any others.
 // While the cache is short, it is therefore told of one piece in piecesPerSample, and of one touched byte in bytesPerSample.
-const piecesPerSample, bytesPerSample = 16, 64
+const piecesPerSample, bytesPerSample = 16, 256

@@ -32,9 +32,10 @@ func survey(first, end uintptr) (lost bool) {
 // views has the end of each open view, by its start. Both are numbers of pages.
 var views sync.Map
 
-// follow keeps Cached informed of a new view, until unfollow.
+// follow keeps Cached informed of a new view of a file on a disk, until unfollow.
 func follow(view []byte) {
 	first, end := pagesOf(view)
+	onDisk.setAll(view, true)
 	survey(first, end)
 	views.Store(first, end)
 	startWatching()
@@ -44,6 +45,7 @@ func unfollow(view []byte) {
 	first, _ := pagesOf(view)
 	views.Delete(first)
 	absent.setAll(view, false)
+	onDisk.setAll(view, false)
 }
 
 // watchEvictions works for surveyStep at a time, and then rests.
