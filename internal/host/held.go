@@ -87,9 +87,18 @@ func (d openFolder) located(err error) error {
 	return err
 }
 
-func (d openFolder) open(name string, flags int) (File, error) {
-	f, err := d.root.OpenFile(name, os.O_RDWR|flags, 0o600)
-	return asFile(f, d.located(err))
+// open follows a link to another volume, which a Root would refuse.
+func (d openFolder) open(name string, flags int) (file File, err error) {
+	path := filepath.Join(d.root.Name(), name)
+	err = d.itself(func(folder *os.File) error {
+		fd, err := unix.Openat(int(folder.Fd()), name, os.O_RDWR|unix.O_CLOEXEC|flags, 0o600)
+		if err != nil {
+			return &fs.PathError{Op: "open", Path: path, Err: err}
+		}
+		file = &osFile{File: os.NewFile(uintptr(fd), path)}
+		return nil
+	})
+	return file, err
 }
 
 func (d openFolder) Open(name string) (File, error)   { return d.open(name, 0) }

@@ -100,3 +100,20 @@ func BenchmarkAppend(b *testing.B) {
 		})
 	}
 }
+
+func TestAHeldFoldersFileMayBeALinkToAnotherVolume(t *testing.T) {
+	held, _ := holdWithFile(t)
+	moved := filepath.Join(t.TempDir(), "moved")
+	if err := errors.Join(os.WriteFile(moved, []byte{7}, 0o600), os.Symlink(moved, filepath.Join(held.Path, "link"))); err != nil {
+		t.Fatal(err)
+	}
+	file, err := held.Open("link")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	var got [1]byte
+	if _, err := file.ReadAt(got[:], 0); err != nil || got[0] != 7 {
+		t.Errorf("read %v (%v) through the link", got, err)
+	}
+}
