@@ -1,0 +1,33 @@
+# The story on 200 cores
+
+## Choosing a layout
+
+[Run 5](where-the-time-goes.md#874ae8a1-on-268-cores) kept 115 of 268 cores busy. Disks and memory set the number of most machines, and not processors. A machine has at most 8 cores, 4 GiB for each, and volumes of 25.65 GB and 8 GiB.
+
+| Role | What sets it | Was | Now |
+| --- | --- | ---: | ---: |
+| Old lookup servers | Each of N ends with 255/N GB of its share, and 2.3 GB of log tree, which can go to the second volume. Eleven then need 27.4 GB of memory. | 14 × 8 | 11 × 8 |
+| Voters | Each of N in a cell ends with at most 2.3 + 177/N GB for both logs. Seven need the second volume. | 30 × 2 | 21 × 2 |
+| New lookup servers | The wave, in which they were 80% busy | 9 × 8 | 9 × 7 |
+| Sequencers and movers | They used 6 of their 24 cores, and under 3 in the wave. They now share the new lookup servers' machines, which are least busy early in a move. | 6 × 4 | 6 × 1 more |
+
+That is 199 cores. These lost on paper:
+
+| Option | Why |
+| --- | --- |
+| Ten old lookup servers | Their shares outgrow the first volume. A lookup server would need a third folder that holds values, and a replica's second one has had several bugs of class 1. |
+| Eleven of 7 cores | They would have 6% of their memory to spare. Shared servers failed with none, and these held with 20%. |
+| Shared lookup servers | Each applies both logs' leaves, and sixteen ran out of memory. |
+| Sequencers on machines of their own | That leaves 56 cores for the new log's lookup servers, on which the wave should take 135 s. |
+| Voters beside the new lookup servers | They would be idle just when the wave needs cores. But too few of those machines' disks can hold a cell. |
+
+## The question for a first, short run
+
+We can afford one whole story. A disk that fills at 90% moved would waste it, and all of the sizes above are extrapolated. So a run of today's code, with no sleepers, goes to about half of the move:
+
+1. Do the files and mirrors grow as calculated, and what will be left at the end?
+2. Do seven voters to a cell keep the pace of 20 minutes? Today's code was slow on [voters of one core](faults-at-a-quarter-of-the-size.md).
+3. Do sequencers sign on time beside a lookup server?
+4. Where does each role's time go at this size, before any change for speed?
+
+A smaller cluster cannot answer the first or the last, since a mirror holds the whole log.
