@@ -556,6 +556,9 @@ func (d *Delivery) launch(ctx context.Context, request *api.Request, box *mailbo
 		own.Reconnect = d.mayBeForgotten(url) || slices.Contains(d.spurned, url) || d.peers.Failed(url)
 		// Cancelling the loser of a hedge would cost its connection, just when the log is busy. See dropCopies for the exception.
 		d.options.Runtime.Go(func() { d.attempt(context.WithoutCancel(ctx), url, &own, box) })
+		if d.hedge < peer.FarHedge && d.hedgesAbroad() {
+			return d.now() + peer.FarHedge
+		}
 	}
 	return d.now() + d.hedge
 }

@@ -9,6 +9,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client/internal/clock"
+	"keyferry.example/keyferry/internal/platform/wire/addresses"
 	"keyferry.example/keyferry/internal/transport/peer"
 )
 
@@ -76,17 +77,37 @@ const homeTries = 2
 
 // shunned returns the test for the addresses that a request asks only as a last resort, after it has tried some.
 func (n *Network) shunned(tried []string) func(url string) bool {
-	regions := n.options.Regions
-	if list, _ := n.book.latest(); list != nil { // any list is at least as new as the app
-		regions = list.Regions
-	}
-	tries := 0
+	regions, tries := n.regions(), 0
 	for _, url := range tried {
 		if regions.Has(n.options.Region, url) {
 			tries++
 		}
 	}
 	return func(url string) bool { return regions.Has(n.options.Region, url) == (tries >= homeTries) }
+}
+
+func (n *Network) regions() addresses.Regions {
+	if list, _ := n.book.latest(); list != nil { // any list is at least as new as the app
+		return list.Regions
+	}
+	return n.options.Regions
+}
+
+// hedgesAbroad reports whether the log has an address in the device's region, and the next attempt would go to another.
+func (d *Delivery) hedgesAbroad() bool {
+	if d.options.Region == "" {
+		return false
+	}
+	regions, shunned, excluded := d.regions(), d.shunned(d.tried), append(d.barred(), d.tried...)
+	var home, abroad bool
+	for url := range d.replicas {
+		near, open := regions.Has(d.options.Region, url), !slices.Contains(excluded, url)
+		if near && open && !shunned(url) && !d.peers.Failed(url) {
+			return false
+		}
+		home, abroad = home || near, abroad || !near && open
+	}
+	return home && abroad
 }
 
 // Order is where one device starts in a list of replicas. It is fixed, so that a phone keeps one connection

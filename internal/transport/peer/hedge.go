@@ -33,6 +33,9 @@ func (t *Timer) Late() time.Duration {
 // LeastHedge is the shortest wait after which a lookup is hedged.
 const LeastHedge = 10 * time.Millisecond
 
+// FarHedge is the shortest wait after which a hedge goes to a last resort, such as another region. That could hardly answer sooner.
+const FarHedge = 100 * time.Millisecond
+
 // HedgeAfter is Late, but returns first before any sample, and never less than least.
 func (t *Timer) HedgeAfter(first, least time.Duration) time.Duration {
 	if t.Usual() == 0 {

@@ -204,12 +204,8 @@ func (s *scatter) end(ctx context.Context, a *attempt, err error) {
 	a.window.leave()
 }
 
-const (
-	// mostHedges lets a call pass three nodes that have stalled together.
-	mostHedges = 3
-	// nextHedge is the least wait for a hedge before that is hedged too. A node in another region could hardly answer sooner.
-	nextHedge = 100 * time.Millisecond
-)
+// mostHedges lets a call pass three nodes that have stalled together.
+const mostHedges = 3
 
 // callHedged is call, but asks a second node too if the first falls silent. The first answer ends the other call.
 func (s *scatter) callHedged(ctx context.Context, first *attempt, least, limit time.Duration, tried []string) {
@@ -228,7 +224,7 @@ func (s *scatter) callHedged(ctx context.Context, first *attempt, least, limit t
 		if limit := end - s.Host.Monotonic(); !ok || limit <= 0 || decided.Swap(true) {
 			return
 		} else if second.Share = share; first.Class.Timed && len(tried) < mostHedges {
-			s.callHedged(ctx, &second, nextHedge, limit, tried)
+			s.callHedged(ctx, &second, peer.FarHedge, limit, tried)
 		} else {
 			s.call(ctx, &second, limit)
 		}
@@ -249,7 +245,7 @@ func (s *scatter) callHedged(ctx context.Context, first *attempt, least, limit t
 }
 
 // awaitHedge waits until an attempt's node has been silent for some time, and chooses a second node. A hedge never queues,
-// and goes to another class only beside a probe of a silent node. A later tier needs a silence of nextHedge, and the class's reserve one of SilentAfter.
+// and goes to another class only beside a probe of a silent node. A later tier needs a silence of peer.FarHedge, and the class's reserve one of SilentAfter.
 func (s *scatter) awaitHedge(ctx context.Context, first *attempt, pieces []int, silence time.Duration, tried []string) (_ Share, ok bool) {
 	for c := first.Class; ctx.Err() == nil; {
 		now := s.Host.Monotonic()
@@ -264,8 +260,8 @@ func (s *scatter) awaitHedge(ctx context.Context, first *attempt, pieces []int, 
 			next.Class != c && !c.window(s.Host, first.Node).silent.Load() {
 			break
 		}
-		if c.Timed && next.tier > first.tier && silent < nextHedge && !c.window(s.Host, first.Node).silent.Load() {
-			silence = nextHedge
+		if c.Timed && next.tier > first.tier && silent < peer.FarHedge && !c.window(s.Host, first.Node).silent.Load() {
+			silence = peer.FarHedge
 			continue
 		}
 		if ok = c.spend(now, lasting); ok || lasting {
