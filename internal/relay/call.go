@@ -186,6 +186,9 @@ func (c *call) choose(_ []int, tried []string) []rpc.Share {
 	tiers := c.tiers(c.hash, c.held, c.popular, places, &c.room.tiers)
 	passed := c.passedOver(c.hash, tiers[0].Nodes)
 	if c.class == lookupClass && c.hash != nil && len(tried) == 0 {
+		if near := c.nearStandIns(c.hash, tiers[0].Nodes, passed); near != nil {
+			tiers = slices.Insert(tiers, 0, rpc.Tier{Nodes: near, Class: places})
+		}
 		if stretch := c.spread(c.hash, c.popular); stretch != nil {
 			tiers = slices.Insert(tiers, 0, rpc.Tier{Nodes: stretch, Class: places})
 		}

@@ -244,7 +244,7 @@ func (r *Relay) adopt(ctx context.Context, c *Cluster) error {
 		return err
 	}
 	for _, shares := range c.Logs {
-		next.logs[shares.Name].table.Store(newTable(&shares))
+		next.logs[shares.Name].table.Store(newTable(&shares, r.Region))
 	}
 	r.view.Store(next)
 	for _, shares := range c.Logs {

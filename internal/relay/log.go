@@ -108,6 +108,7 @@ type table struct {
 	servers []string
 	regions map[string]string // by server
 	all     ring
+	near    ring       // the servers of the edge's region, or all if that has none
 	holders [][]string // by partition
 	trails  bool       // see Shares.Trails
 	borrows bool       // see Shares.Borrows
@@ -124,7 +125,7 @@ func (r ring) from(n uint32) []string {
 	return r[n%size:][:size]
 }
 
-func newTable(s *Shares) *table {
+func newTable(s *Shares, region string) *table {
 	t := &table{bits: s.PartitionBits, regions: map[string]string{}, trails: s.Trails, borrows: s.Borrows, mirrors: s.Mirrors}
 	for _, server := range s.Servers {
 		t.servers, t.regions[server.URL] = append(t.servers, server.URL), server.Region
@@ -137,6 +138,10 @@ func newTable(s *Shares) *table {
 		t.holders = append(t.holders, urls)
 	}
 	t.all = newRing(t.servers)
+	t.near = slices.DeleteFunc(slices.Clone(t.all), func(url string) bool { return t.regions[url] != region })
+	if region == "" || len(t.near) == 0 {
+		t.near = t.all
+	}
 	return t
 }
 
@@ -176,7 +181,7 @@ func (l *log) tiers(hash *epoch.LabelHash, held kt.Size, popular bool, class *rp
 	return append(room.tiers[:0], rpc.Tier{Nodes: holders, Class: class, Warm: warm}, others)
 }
 
-// spread counts a lookup. If its label has more than the holders could bear, it returns a few of a stretch of servers, which borrow the record.
+// spread counts a lookup. If its label has more than the holders could bear, it returns a few of a stretch of near servers, which borrow the record.
 func (l *log) spread(hash *epoch.LabelHash, popular bool) []string {
 	t := l.table.Load()
 	if !t.borrows && !t.mirrors {
@@ -186,11 +191,14 @@ func (l *log) spread(hash *epoch.LabelHash, popular bool) []string {
 	if t.mirrors { // whose lenders are the voters
 		share /= 2
 	}
-	wide := widthFor(share, len(t.servers), len(t.holders[t.bits.OfLabel(*hash)]))
-	if wide == 0 || !popular {
+	if share == 0 || !popular {
 		return nil
 	}
-	return t.all.from(binary.BigEndian.Uint32(hash[4:])>>1 + l.turn.Add(1)%uint32(wide))[:min(wide, 4)]
+	wide := widthFor(share, len(t.near)/2, t.nearHolders(hash))
+	if wide == 0 {
+		return nil
+	}
+	return t.near.from(binary.BigEndian.Uint32(hash[4:])>>1 + l.turn.Add(1)%uint32(wide))[:min(wide, 4)]
 }
 
 // tierRoom is the memory for one result of tiers.
