@@ -50,8 +50,9 @@ type Options struct {
 	AddressKey      []byte
 	AddressRevision uint64
 	// Region names the directory's region that is nearest to the device, such as the one that the messenger's own
-	// connection goes to. Requests start there, and go elsewhere when it fails. With no name, or an unknown one, the
-	// client starts anywhere and moves to the quickest address that it meets. Regions has each region's URLs.
+	// connection goes to. Requests start there, and go elsewhere when it fails or is silent for 100 ms. With no name, or
+	// an unknown one, the client starts anywhere and moves to the quickest address that it meets.
+	// Regions has each region's URLs.
 	Region  string
 	Regions map[string][]string
 	// Locate overrides a log's URLs, unless it returns none. It is asked on every request.
