@@ -9,7 +9,6 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/testing/fleet/past"
 	"keyferry.example/keyferry/internal/testing/fleet/phone"
-	"keyferry.example/keyferry/internal/testing/fleet/site"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
@@ -18,9 +17,9 @@ import (
 // calls measures n calls that the real client makes and verifies.
 func (b *bench) calls(ctx context.Context, name string, n, inFlight int, call func(ctx context.Context, i int) error) ([]Cost, error) {
 	meter := new(phone.Meter)
-	before := site.OwnCPU()
+	before := host.ProcessorTime()
 	server, err := b.serverCPU(ctx, n, inFlight, func(i int) error { return call(meter.On(ctx), i) })
-	return []Cost{{Name: name, Count: n, CPU: micros(server, n), ClientCPU: micros(site.OwnCPU()-before, n), Bytes: int(meter.Bytes.Load()) / n}}, err
+	return []Cost{{Name: name, Count: n, CPU: micros(server, n), ClientCPU: micros(host.ProcessorTime()-before, n), Bytes: int(meter.Bytes.Load()) / n}}, err
 }
 
 // scaled returns how many calls to make of a kind that costs as much as weight lookups.

@@ -12,6 +12,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/testing/fleet/site"
 )
 
@@ -65,7 +66,7 @@ func serveFloor(bench site.Talk) error {
 	}
 	go func() { log.Fatal(server.Serve(listener)) }()
 	var length int
-	for err = bench.Ask(listener.Addr().String(), &length); err == nil; err = bench.Ask(site.OwnCPU(), &length) {
+	for err = bench.Ask(listener.Addr().String(), &length); err == nil; err = bench.Ask(host.ProcessorTime(), &length) {
 		body.Store(new(make([]byte, length)))
 	}
 	return err

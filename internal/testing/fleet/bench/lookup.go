@@ -118,9 +118,9 @@ func (p *prober) round(ctx context.Context, c class, first, n int) (Cost, error)
 	bare, errBare := p.floor.measure(size/n, func(url string) error {
 		return host.Each(host.OS{}, n, connections, func(i int) error { _, err := send(ctx, url, i); return err })
 	})
-	before := site.OwnCPU()
+	before := host.ProcessorTime()
 	err = host.Each(host.OS{}, n, runtime.GOMAXPROCS(0), func(i int) error { return p.verify(c, first+i, search(i), replies[i]) })
-	return Cost{CPU: micros(server, n), FloorCPU: micros(bare, n), ClientCPU: micros(site.OwnCPU()-before, n), Bytes: size / n}, errors.Join(errBare, err)
+	return Cost{CPU: micros(server, n), FloorCPU: micros(bare, n), ClientCPU: micros(host.ProcessorTime()-before, n), Bytes: size / n}, errors.Join(errBare, err)
 }
 
 var errWrongValue = errors.New("a verified answer is not what was written")

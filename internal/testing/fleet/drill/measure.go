@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/testing/fleet/load"
 	"keyferry.example/keyferry/internal/testing/fleet/measure"
@@ -54,11 +55,11 @@ func (s *Session) Measure(ctx context.Context, play func() error) error {
 		return err
 	}
 	endProfile := s.startProfile()
-	before := site.OwnCPU()
+	before := host.ProcessorTime()
 	usage.own = before
 	stop := Background(ctx, func(ctx context.Context) { s.eachSecond(ctx, usage) })
 	err := play()
-	length, used := time.Since(s.Record.Start), site.OwnCPU()-before
+	length, used := time.Since(s.Record.Start), host.ProcessorTime()-before
 	stop()
 	edgeShare, errProfile := endProfile()
 	edge := s.Site.Edge.Kept()
@@ -99,7 +100,7 @@ func (s *Session) eachSecond(ctx context.Context, usage *meter) {
 
 // window returns what this generator has seen in the period that ends at second t.
 func (s *Session) window(t int, usage *meter) *measure.Window {
-	w, own := s.Record.Window(t, time.Now()), site.OwnCPU()
+	w, own := s.Record.Window(t, time.Now()), host.ProcessorTime()
 	w.Nodes, w.Troubles = map[string]measure.Node{}, append(w.Troubles, usage.Troubles()...)
 	for name, node := range usage.Nodes {
 		node.CPU, node.Read = node.CPU-usage.told[name].CPU, node.Read-usage.told[name].Read

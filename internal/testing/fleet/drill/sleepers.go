@@ -144,7 +144,7 @@ func (m *morning) connect() error {
 
 // work has run do errands, InFlight at a time, until ctx ends.
 func (m *morning) work(ctx context.Context, run func(_ context.Context, _ errand, tell func(outcome))) {
-	m.toldCPU.Store(int64(site.OwnCPU()))
+	m.toldCPU.Store(int64(host.ProcessorTime()))
 	var running sync.WaitGroup
 	defer running.Wait()
 	lenders, tasks := make([]*lender, len(m.Rolls)), make(chan func())
@@ -217,7 +217,7 @@ func (m *morning) tell(ctx context.Context, l *lender) {
 		for range len(l.untold) {
 			told.All = append(told.All, <-l.untold)
 		}
-		used, pause := site.OwnCPU(), retellingPause
+		used, pause := host.ProcessorTime(), retellingPause
 		told.CPU = used - time.Duration(m.toldCPU.Swap(int64(used)))
 		if l.call(ctx, settlePath, tellingLimit, &told, new(bool)) {
 			told.All, pause = nil, tellingPause

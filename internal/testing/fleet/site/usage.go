@@ -7,7 +7,6 @@ import (
 	"net"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"keyferry.example/keyferry/internal/admin/deploy"
@@ -166,11 +165,4 @@ func askAll[A any](ctx context.Context, s *Site, method rpc.Method[rpc.None, A],
 	}
 	calls.Wait()
 	return answers
-}
-
-// OwnCPU returns the processor time that this process has used.
-func OwnCPU() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only for a bad argument
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
