@@ -47,9 +47,9 @@ type Options struct {
 	Plain bool
 	// Timeout bounds a search, connecting included. It defaults to 2 s.
 	Timeout time.Duration
-	// Gather is the longest that a search waits for others to share its packet. It waits three quarters of that at most
-	// unless the replica has a queue, and not at all on a quiet connection. It defaults to 8 ms.
-	// An update or monitoring may wait four times as long.
+	// Gather is the longest that a search waits for others to share its packet. It waits a third of that at most
+	// unless the replica is busy, and not at all on a quiet connection. It defaults to 12 ms.
+	// An update or monitoring may wait three times as long.
 	Gather time.Duration
 	// Memory is about the most bytes of upper hashes to keep, which answers then leave out. Only a busy transport
 	// comes to need it. It defaults to 1 GiB. With 4 GiB, a large log's answers are a quarter shorter still.
@@ -90,7 +90,7 @@ func New(o Options) *Transport {
 
 func (t *Transport) newPipes() *rpc.Client {
 	pipes := rpc.Reaching(t.reach)
-	pipes.Gather, pipes.MaxAnswer = cmp.Or(t.options.Gather, 8*time.Millisecond), api.MaxReply
+	pipes.Gather, pipes.MaxAnswer = cmp.Or(t.options.Gather, 12*time.Millisecond), api.MaxReply
 	pipes.Connections, pipes.Lifetime = mostConnections, lifetime
 	pipes.Hello, pipes.Leads = t.hello, api.TimedPipelineProtocol
 	pipes.Decoder = func() func([]byte) []byte { return new(api.Repeats).Restore }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/internal/transport/tlsconn"
@@ -40,7 +41,7 @@ const (
 func (g *Gateway) acceptPipes() {
 	g.pipes = &rpc.Dispatcher{Linger: pipeLinger, Limits: &rpc.Limits{
 		Unsent: pipeUnsent, AllUnsent: g.allUnsent(), Request: api.MaxPipedRequest, Write: transferLimit, Idle: idleLimit,
-	}}
+	}, Advisor: &rpc.Advisor{Cores: g.scheduler.Cores(), Used: host.ProcessorTime}}
 	g.strangers = admission.NewAccount(float64(strangersRate*g.scheduler.Cores()), 0).Named("")
 	g.window = (*admission.Ticket).Window
 	g.drained, g.endPipes = context.WithCancel(context.Background())

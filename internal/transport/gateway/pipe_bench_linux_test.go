@@ -48,8 +48,8 @@ func mixed(work time.Duration) Backend {
 }
 
 // distance puts a relay before the rig that delays all bytes. It returns the count of the
-// segments that the rig has sent and received, bare acknowledgements included.
-func (r *rig) distance(oneWay time.Duration) (segments func() uint32) {
+// segments that the rig has sent and received, and of those that were not bare acknowledgements.
+func (r *rig) distance(oneWay time.Duration) (segments func() (all, full uint32)) {
 	listener, server, sockets := must(net.Listen("tcp", "127.0.0.1:0")), r.address, new(sync.Map)
 	r.Cleanup(func() { listener.Close() })
 	r.address = listener.Addr().String()
@@ -61,14 +61,14 @@ func (r *rig) distance(oneWay time.Duration) (segments func() uint32) {
 			go delay(far, near, oneWay)
 		}
 	}()
-	return func() (count uint32) {
+	return func() (all, full uint32) {
 		for socket := range sockets.Range {
 			socket.(syscall.RawConn).Control(func(fd uintptr) {
 				info := must(unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO))
-				count += info.Segs_in + info.Segs_out
+				all, full = all+info.Segs_in+info.Segs_out, full+info.Data_segs_in+info.Data_segs_out
 			})
 		}
-		return count
+		return all, full
 	}
 }
 
@@ -92,21 +92,28 @@ func delay(from, to net.Conn, by time.Duration) {
 	}
 }
 
-// BenchmarkPipelinePackets sends searches at random times to a server about a millisecond away, with an update for every 25.
-// It reports the packets of both directions for each search, and its wait.
+// BenchmarkPipelinePackets has 32 edges send searches at random times to a server about a millisecond away, with an update for every 25.
+// The server takes itself to have eight cores, of which some share is busy. The rate is each edge's.
+// It reports the packets of both directions for each search, those of them that are bare acknowledgements, and the searches' waits.
 func BenchmarkPipelinePackets(b *testing.B) {
-	for _, rate := range []float64{550, 1100, 5000}[:benchsize.Of(3, 1)] {
-		for _, gather := range []time.Duration{time.Nanosecond, 4 * time.Millisecond, 8 * time.Millisecond} {
-			b.Run(fmt.Sprintf("rate=%v/gather=%v", rate, gather), func(b *testing.B) {
-				r := newRig(b, 1<<30, mixed(60*time.Microsecond))
-				segments := r.distance(100 * time.Microsecond)
-				transport := pipeline.New(pipeline.Options{Roots: r.credentials.Roots(), Gather: gather})
-				defer transport.Close()
-				r.transport = transport
-				r.searchAtRandom(benchsize.Of(int(rate), 0), rate) // which opens the connections
-				before := segments()
-				waits := r.searchAtRandom(b.N, rate)
-				b.ReportMetric(float64(segments()-before)/float64(b.N), "packets")
+	const edges, cores = 32, 8
+	for _, rate := range []float64{50, 130, 400, 1000}[:benchsize.Of(4, 1)] {
+		for _, percent := range []time.Duration{5, 25, 60} {
+			b.Run(fmt.Sprintf("rate=%v/busy=%d", rate, percent), func(b *testing.B) {
+				r, began := newRigOf(b, host.OS{}, cores, 1<<30, mixed(20*time.Microsecond)), time.Now()
+				r.pipes.Advisor.Used = func() time.Duration { return time.Since(began) * cores * percent / 100 }
+				segments, transports := r.distance(500*time.Microsecond), make([]api.Transport, edges)
+				for i := range transports {
+					transport := pipeline.New(pipeline.Options{Roots: r.credentials.Roots()})
+					defer transport.Close()
+					transports[i] = transport
+				}
+				r.searchAtRandom(transports, benchsize.Of(int(3*edges*rate), 0), edges*rate) // which opens the connections, and settles the advice
+				all, full := segments()
+				waits := r.searchAtRandom(transports, b.N, edges*rate)
+				allAfter, fullAfter := segments()
+				b.ReportMetric(float64(allAfter-all)/float64(b.N), "packets")
+				b.ReportMetric(float64(allAfter-all-(fullAfter-full))/float64(b.N), "bare")
 				b.ReportMetric(waits[b.N/2].Seconds()*1000, "p50-ms")
 				b.ReportMetric(waits[b.N*99/100].Seconds()*1000, "p99-ms")
 			})
@@ -115,20 +122,22 @@ func BenchmarkPipelinePackets(b *testing.B) {
 }
 
 // searchAtRandom returns the searches' waits, in order of length.
-func (r *rig) searchAtRandom(n int, rate float64) []time.Duration {
+func (r *rig) searchAtRandom(transports []api.Transport, n int, rate float64) []time.Duration {
 	q, random := api.Request{Op: api.OpSearch, Token: r.minter.Lookup(time.Hour, 0)}, rand.New(rand.NewPCG(1, 1))
-	must(r.send(q))
 	var searches sync.WaitGroup
 	waits, next := make([]time.Duration, n), time.Now()
 	for i := range waits {
 		next = next.Add(time.Duration(random.ExpFloat64() / rate * float64(time.Second)))
 		time.Sleep(time.Until(next))
+		transport := transports[random.IntN(len(transports))]
 		if i%25 == 0 {
-			searches.Go(func() { must(r.send(api.Request{Op: api.OpUpdate, Token: q.Token})) })
+			searches.Go(func() {
+				must(transport.RoundTrip(r.Context(), "https://"+r.address, &api.Request{Op: api.OpUpdate, Token: q.Token}))
+			})
 		}
 		searches.Go(func() {
 			began := time.Now()
-			must(r.transport.RoundTrip(r.Context(), "https://"+r.address, &q))
+			must(transport.RoundTrip(r.Context(), "https://"+r.address, &q))
 			waits[i] = time.Since(began)
 		})
 	}
@@ -171,13 +180,9 @@ func BenchmarkPipelineOverhead(b *testing.B) {
 	const edges, searches, work = 32, 9, 60 * time.Microsecond
 	r := newRigOf(b, host.OS{}, 8, 1<<30, proveFor(work))
 	packet := bytes.Repeat(frame(request, 1, r.searchPayload("label")), searches)
-	cpu := func() time.Duration {
-		var usage syscall.Rusage
-		must(0, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-	}
+	r.pipes.Advisor = nil // so that only answers come back
 	var all sync.WaitGroup
-	rounds, before := b.N/edges/searches+1, cpu()
+	rounds, before := b.N/edges/searches+1, host.ProcessorTime()
 	b.ReportAllocs()
 	for i := range edges {
 		all.Go(func() {
@@ -192,5 +197,5 @@ func BenchmarkPipelineOverhead(b *testing.B) {
 		})
 	}
 	all.Wait()
-	b.ReportMetric(float64((cpu()-before)/time.Duration(rounds*edges*searches)-work), "cpu-ns")
+	b.ReportMetric(float64((host.ProcessorTime()-before)/time.Duration(rounds*edges*searches)-work), "cpu-ns")
 }

@@ -352,7 +352,7 @@ func (c *Client) dial(to destination) (*session, error) {
 		return nil, errUnshared
 	}
 	s := &session{stream: newStream(conn, new(tally), 0, c.Gather > 0), client: c, calls: map[uint32]*waiter{}, credentials: credentials, peer: peer}
-	s.quick, s.slow = newPace(c.Gather), newPace(slowHold*c.Gather)
+	s.quick, s.slow = newPace(c.Gather, 1), newPace(c.Gather, slowHold)
 	if s.leads = protocol == c.Leads; c.Decoder != nil {
 		s.decode = c.Decoder()
 	}

@@ -22,6 +22,7 @@ type conversation struct {
 	inFlight  atomic.Int64
 	owedSince atomic.Int64                   // the time since firstHeartbeat at which a call last came with none in flight
 	nextBy    atomic.Int64                   // the time since firstHeartbeat by which another packet should come, if they have been frequent
+	ride      atomic.Int64                   // how long an answer may wait for those to the next packet
 	refusal   atomic.Pointer[encodedRefusal] // the last
 	answered  atomic.Bool                    // since the last heartbeat
 	quiet     time.Duration                  // the heartbeats since the caller was last heard
@@ -146,7 +147,7 @@ func (call Call) end(f frame) {
 		c.send(f, c.dispatcher.Linger)
 		c.settle(call.packet)
 	case others > 0:
-		c.send(f, slowLinger*c.dispatcher.Linger)
+		c.send(f, time.Duration(c.ride.Load()))
 	default:
 		c.send(f, 0)
 	}

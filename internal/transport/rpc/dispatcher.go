@@ -40,11 +40,13 @@ type Work interface {
 // and answers each when it is ready. Its zero value suits callers that are trusted.
 type Dispatcher struct {
 	// Linger is how long an answer may wait for those to the other requests of its packet.
-	// That of a slow call, or of one that has Waited, may wait slowLinger times as long, for any other.
+	// That of a slow call, or of one that has Waited, may wait for any other: slowLinger times as long, or a little over the advised space.
 	// It is also how long a connection's reader may spend on answering quick calls itself.
 	Linger time.Duration
 	// Limits, if set, makes the dispatcher fit for strangers.
 	Limits *Limits
+	// Advisor, if set, tells callers how to space their packets.
+	Advisor *Advisor
 
 	prepare  sync.Once
 	work     chan job // to an idle worker
@@ -119,6 +121,7 @@ func (d *Dispatcher) newReader(ctx context.Context, conn *tlsconn.Conn) *reader 
 	d.prepare.Do(func() { d.work, d.watchdog.limit = make(chan job), d.Linger })
 	ctx, cancel := context.WithCancel(ctx)
 	c := &conversation{stream: newStream(conn, &d.unsent, d.limits().Write, d.Linger > 0), dispatcher: d, ctx: ctx}
+	c.ride.Store(int64(slowLinger * d.Linger))
 	context.AfterFunc(ctx, func() { c.close(net.ErrClosed) })
 	return &reader{conversation: c, end: cancel, busySince: time.Since(firstHeartbeat)}
 }

@@ -21,7 +21,7 @@ const (
 	kindRequest               // from the client; on a shared connection it starts with its method, after a byte for that name's length
 	kindAnswer                // from the server
 	kindRefusal               // likewise: an api.Error as JSON
-	kindHeartbeat             // likewise: empty
+	kindHeartbeat             // likewise: empty, but see adviceFrame
 	kindPart                  // from either end of a shared connection: the next bytes of a call's frame, from its header on
 )
 

@@ -8,23 +8,31 @@ import (
 const (
 	// periodCalls is how many calls make a period. A pace remembers extremes for one period or two.
 	periodCalls = 256
-	// roundTrips is the space between packets, in the quickest round trips, up to three quarters of the longest.
-	// Between machines, where a packet costs more than a proof, that is milliseconds. On one machine it is about one.
-	roundTrips = 6
+	// roundTrips is the least space between packets, in the quickest round trips, up to a third of the longest.
+	roundTrips = 2
+	// A server that has given no advice may be of release 0.7.0, and busy. It gets unadvisedTrips, up to half the longest.
+	unadvisedTrips = 6
 	// slowHold is how many times as long as a quick call a slow one may wait for company.
-	slowHold = 4
+	slowHold = 3
+	// Calls wait only while leastCompany of them come within a space of the one before. With fewer, that would save under a tenth of the packets.
+	leastCompany = 0.4
 )
 
 // pace spaces out a connection's packets, so that the calls made between two share the second.
-// The space is at least half the time that answers take, so a server gets fewer packets once it has a queue.
+// The space is at least what the server advises, and half the time that answers take, so a server gets fewer packets once it has a queue.
 // A packet leaves early once as many calls are in progress as have lately been at once, since callers
 // that each wait for an answer can send no more. So a call that comes alone never waits.
 // A nil pace holds no call back.
 type pace struct {
 	longest time.Duration
+	stretch time.Duration // of the round trips
 
 	mu         sync.Mutex
+	advised    bool
+	advice     time.Duration
 	leaves     time.Time     // the latest packet
+	booked     time.Time     // the latest call
+	company    float64       // a running mean: the share of calls that came within a space of the one before
 	usual      time.Duration // a running mean, from a packet's leaving to an answer
 	calls      uint
 	inProgress int64
@@ -36,11 +44,33 @@ type extremes struct {
 	took       time.Duration // the least
 }
 
-func newPace(longest time.Duration) *pace {
+// newPace returns a pace whose calls may wait stretch times as long as a quick one.
+func newPace(gather time.Duration, stretch int) *pace {
+	longest := gather * time.Duration(stretch)
 	if longest <= 0 {
 		return nil
 	}
-	return &pace{longest: longest, this: extremes{took: longest}, last: extremes{1, longest}}
+	return &pace{longest: longest, stretch: time.Duration(stretch), company: 1, this: extremes{took: longest}, last: extremes{1, longest}}
+}
+
+// follow takes up the space that the server advises.
+func (p *pace) follow(advice time.Duration) {
+	if p == nil {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.advised, p.advice = true, advice
+}
+
+// space returns the time between packets. The caller holds the lock.
+func (p *pace) space() time.Duration {
+	quickest := min(p.this.took, p.last.took)
+	least := min(unadvisedTrips*quickest, p.longest/2)
+	if p.advised {
+		least = max(min(p.stretch*roundTrips*quickest, p.longest/3), p.advice)
+	}
+	return min(max(least, p.usual/2), p.longest)
 }
 
 // book returns when a call made now will leave, and how far off that is.
@@ -56,12 +86,16 @@ func (p *pace) book() (leaves time.Time, hold time.Duration) {
 	if p.calls%periodCalls == 0 {
 		p.this, p.last = extremes{took: p.longest}, p.this
 	}
-	switch {
-	case p.inProgress == max(p.this.inProgress, p.last.inProgress):
+	const memory = 64 // calls
+	space := p.space()
+	if p.company -= p.company / memory; now.Sub(p.booked) < space {
+		p.company += 1.0 / memory
+	}
+	switch p.booked = now; {
+	case p.inProgress == max(p.this.inProgress, p.last.inProgress), p.company < leastCompany:
 		p.leaves = now
 	case p.leaves.Before(now):
-		space := max(min(roundTrips*min(p.this.took, p.last.took), p.longest*3/4), p.usual/2)
-		p.leaves = now.Add(max(min(space, p.longest)-now.Sub(p.leaves), 0))
+		p.leaves = now.Add(max(space-now.Sub(p.leaves), 0))
 	}
 	p.this.inProgress = max(p.this.inProgress, p.inProgress)
 	return p.leaves, p.leaves.Sub(now)

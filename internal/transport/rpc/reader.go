@@ -28,6 +28,7 @@ type reader struct {
 	admitted   bool          // some call has been
 	busySince  time.Duration // the time since firstHeartbeat at which it last waited for the network
 	lastPacket time.Duration // the time since firstHeartbeat at which the last with a quick call arrived
+	advice     uint32        // the call number of the last adviceFrame that it sent
 
 	// These describe the packet that is being read.
 	packet    *packet // nil until one of its quick calls leaves the reader
@@ -146,11 +147,23 @@ func (r *reader) joinPacket() *packet {
 
 // expectNext is told of each packet with a quick call. One that has come soon after the last will probably be followed as soon.
 func (r *reader) expectNext() {
-	arrived, soon := time.Duration(r.lastRead.Load()), slowLinger*r.dispatcher.Linger
-	if r.lastPacket > 0 && arrived-r.lastPacket < soon {
+	arrived := time.Duration(r.lastRead.Load())
+	if advisor := r.dispatcher.Advisor; advisor != nil {
+		r.pass(advisor.advise(arrived, arrived-r.lastPacket))
+	}
+	if soon := time.Duration(r.ride.Load()); r.lastPacket > 0 && arrived-r.lastPacket < soon {
 		r.nextBy.Store(int64(arrived + soon))
 	}
 	r.lastPacket = arrived
+}
+
+// pass tells the caller of a new space, along with the packet's answers.
+func (r *reader) pass(space time.Duration) {
+	if f := adviceFrame(space); f.call != r.advice {
+		r.advice = f.call
+		r.ride.Store(int64(max(slowLinger*r.dispatcher.Linger, space*4/3)))
+		r.enqueue(f, 0)
+	}
 }
 
 // endPacket sends the answers that the reader has queued. They wait for those of the packet's workers, but not for a call that is itself waiting.

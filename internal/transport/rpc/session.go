@@ -77,9 +77,13 @@ func (s *session) run() error {
 func (s *session) deliver() error {
 	for {
 		f, err := s.next()
-		switch {
+		switch space, advises := f.advice(); {
 		case err != nil:
 			return err
+		case advises:
+			s.quick.follow(space)
+			s.slow.follow(space)
+			continue
 		case f.kind == kindHeartbeat || f.kind == kindPart:
 			continue
 		case f.kind != kindAnswer && f.kind != kindRefusal:
