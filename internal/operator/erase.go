@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -67,7 +66,7 @@ func (o Operator) Erase(ctx context.Context, labels ...[]byte) (Erasure, error) 
 // EraseWithin is Erase, but for the values beyond an extent.
 func (o Operator) EraseWithin(ctx context.Context, labels [][]byte, extent Extent) (Erasure, error) {
 	erasure := Erasure{Known: make([]bool, len(labels)), Kept: make([]bool, len(labels)), Emptied: map[string][]protocol.Moment{}}
-	rand.Read(extent.marks[:])
+	extent.marks = newMarks()
 	var errs []error
 	// Oldest first: once a log has erased a value, no mover can carry it to the next.
 	for _, log := range o.standing() {

@@ -30,7 +30,7 @@ type Extent struct {
 	// whatever it has read of them before.
 	CheckAlone func(context.Context, [][]byte) error
 
-	marks markSeed
+	marks *marks
 }
 
 // Spared says, by label, which values an erasure is to keep.
@@ -106,7 +106,7 @@ var beforeAnyLabel = protocol.Moment{Size: 1, Time: 1}
 
 // lookAgain aims the next writes at the values that some labels have at a head of at least some size, which it returns.
 // It reads the record after the values, so an attempt that completed before one of them was saved is in it.
-// It leaves out the labels that this attempt has already marked, which need no write.
+// It leaves out the labels that this attempt has already marked, which need no write, and keeps the values of those that it may have marked.
 func (o Operator) lookAgain(ctx context.Context, log *layout.Log, size kt.Size, batch []*erasing, extent Extent) (next []*erasing, _ kt.Size, _ error) {
 	labels := make([][]byte, len(batch))
 	for i, e := range batch {
@@ -116,20 +116,24 @@ func (o Operator) lookAgain(ctx context.Context, log *layout.Log, size kt.Size, 
 	if err != nil {
 		return nil, 0, err
 	}
-	later, err := o.followOwnMarks(ctx, log, batch, labels, found, extent.marks)
+	orders, err := o.followOwnMarks(ctx, log, labels, found, extent.marks)
 	if err != nil {
 		return nil, 0, err
 	}
 	for i, e := range batch {
 		switch size = max(size, found[i].View.Size()); {
-		case later[i]:
+		case orders[i] == afterMark:
 			*e.result = protocol.PutResult{Outcome: protocol.Saved, Emptied: cmp.Or(e.result.Emptied, beforeAnyLabel)}
+			continue
+		case orders[i] == perhapsAfterMark:
+			*e.result = protocol.PutResult{Outcome: protocol.Present, Emptied: cmp.Or(e.result.Emptied, beforeAnyLabel)}
 			continue
 		case !found[i].Absent && kindOf(found[i]) == chain.KindTombstone: // so it gets no further value here
 			e.intent, e.Value = protocol.Erase, nil
 		default:
 			e.listing(found[i].Opening)
 		}
+		extent.marks.aim(log, e.Label, found[i])
 		next = append(next, e)
 	}
 	return next, size, extent.CheckAlone(ctx, labels)

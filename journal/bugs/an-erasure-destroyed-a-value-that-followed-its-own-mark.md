@@ -26,4 +26,4 @@ Without the search, 3 of its seeds 0 to 3 fail. On real processes we stopped the
 
 **Our first fix was partial.** In seed 83000037 a write's reply was lost, the mark moved, and the repeated write destroyed it in the old log. A replica of 0.7.0 does not know the mover's copy.
 The second look now also reads the label's first version in its own log, or goes back from a value that a write has kept. `TestAnErasureKnowsItsMarkAfterALostReply` failed before that.
-By reading, a replica of 0.7.0 can still lose the value if a reply is lost and the owner saves twice before the write is repeated, since that write destroys the mark.
+It still lost the value if the owner saved twice, until [a later fix](a-repeated-write-destroyed-an-erasures-mark.md).

@@ -75,6 +75,70 @@ func TestAnErasureKnowsItsMarkAfterALostReply(t *testing.T) {
 	}
 }
 
+// The repeated write keeps her last value, and destroys the mark that shows it to be later than the erasure.
+func TestAnErasureKeepsALaterValueThoughItsMarkIsGone(t *testing.T) {
+	for _, story := range []string{"save save |", "save save move |", "save save | move", "save save | move save", "save save | move seal"} {
+		for _, replicas := range []string{"this release", "0.7.0"} {
+			t.Run(story+"/"+replicas, func(t *testing.T) {
+				r, saves := startRescue(t, 1), 0
+				r.set("alice", secretOf("alice"))
+				steps := map[string]func(){
+					"early": func() { r.set("alice", secretOf("alice")) }, // which makes any replica leave her to the second look
+					"save":  func() { saves++; r.set("alice", fmt.Sprint("later ", saves)) },
+					"move":  func() { r.moveAll("old") },
+					"seal":  func() { r.need(second(r.operator.Seal(ctx, "old"))) },
+				}
+				take := func(part *string) {
+					for step := range strings.FieldsSeq(*part) {
+						steps[step]()
+					}
+					*part = ""
+				}
+				first, o := "early", r.operator
+				lost, between, _ := strings.Cut(story, "|")
+				if replicas == "0.7.0" {
+					first, o.Net = "", ofLastRelease(o.Net)
+				}
+				o.Net = watched{o.Net, func(node string, puts *protocol.Puts) error {
+					if take(&first); strings.HasPrefix(node, "new-") {
+						take(&between)
+					} else if lost != "" && puts.Intent == protocol.EraseAgain {
+						r.need(second(protocol.Put.Call(ctx, r.operator.Net, node, puts, time.Minute)))
+						take(&lost)
+					}
+					return nil
+				}}
+				_, err := request{label: "alice", reference: "ticket"}.attempt(o, r.folder, func() {})
+				r.expect("alice", fmt.Sprint("later ", saves))
+				if !errors.Is(err, errLater) {
+					t.Fatalf("the command did not say that it had kept a value: %v", err)
+				}
+				r.checkWithheld("alice")
+				copies := []backup{r.kill("old"), r.kill("new")}
+				r.recover(r.job(r.addLog(), copies...))
+				r.expect("alice", fmt.Sprint("later ", saves))
+			})
+		}
+	}
+}
+
+// A replica of this release makes the mark, and its reply is lost. One of release 0.7.0 refuses the repeated write.
+func TestAnErasureKnowsAMarkThatAnUpgradedReplicaMade(t *testing.T) {
+	r, lost := startRescue(t, 1), false
+	r.set("alice", "personal")
+	o := r.operator
+	o.Net = watched{ofLastRelease(o.Net), func(node string, puts *protocol.Puts) error {
+		if !lost && puts.Intent == protocol.EraseSince {
+			lost = true
+			r.need(second(protocol.Put.Call(ctx, r.operator.Net, node, puts, time.Minute)))
+			r.set("alice", "later")
+		}
+		return nil
+	}}
+	r.need(second(request{label: "alice", reference: "ticket"}.attempt(o, r.folder, func() {})))
+	r.expect("alice", "later")
+}
+
 // killRepeat makes an attempt that repeats an earlier one, and is killed before it has an outcome. It has no ID if the command refused.
 func (r *rescue) killRepeat(label string) (id string) {
 	ids := func() []string {
