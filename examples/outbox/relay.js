@@ -7,7 +7,7 @@ import pg from "pg";
 /** @typedef {{label: string, value_hex: string | null, revision?: string, replaces?: string | null}} Row */
 /** @typedef {Row & {ids: string[], edits: [base: number, made: number][] | null}} Change */
 /** @typedef {{log?: string, version?: number, revision?: number}} Place */
-/** @typedef {Place & {outcome: string, replaces?: string, overrule?: string, reason?: string, error?: string}} Result */
+/** @typedef {Place & {outcome: string, replaces?: string, overrule?: string, reason?: string, intact_since?: string, error?: string}} Result */
 
 const BATCH_ROWS = 2000;
 /** A request holds 16 MiB, and hex doubles each value. */
@@ -59,6 +59,7 @@ const BEHIND = `
 // database never saw, so only a reset replaces it, unless that reset has been published already. A recovery can lose such a write
 // with no trace, so its conflicts are treated alike, unless no phone can write. So is an erased label that the step after a
 // recovery publishes again, since the name's later sign-up may have been lost together with such a write.
+// A recovery can also lose the sign that a row has been published already, so only a row from after it counts as new.
 // An account that has an error waits for the operator whatever the reason.
 // JavaScript rounds the directory's greatest revisions to a number that is past the range of bigint.
 const RESOLVE = `
@@ -66,8 +67,11 @@ const RESOLVE = `
   FROM (
     SELECT count(*) > 0 AS sure FROM fresh JOIN outbox USING (id, label)
     WHERE label = $4 AND started = pg_postmaster_start_time()
-      AND CASE WHEN $5 = 'erased' THEN base IS NULL OR (base = made AND $7)
-        WHEN $5 = 'recovered' AND $7 THEN true ELSE resets AND made > $6::numeric END
+      AND CASE WHEN $5 = 'recovered' AND $7 THEN true
+        WHEN $5 = 'erased' AND $7 THEN base IS NULL OR base = made
+        WHEN added <= $8 THEN false
+        WHEN $5 = 'erased' THEN base IS NULL
+        ELSE resets AND made > $6::numeric END
       AND NOT EXISTS (SELECT FROM outbox WHERE label = $4 AND error IS NOT NULL)
   ) AS keys
   WHERE id = ANY($1)`;
@@ -256,8 +260,8 @@ async function relayBatch() {
   }
   sent.push(...changes);
   const results = [...(await publish(changes))].map(([change, result]) => {
-    const { outcome, replaces = null, overrule, reason, error, revision: published = -1 } = result;
-    return { ...change, outcome, replaces, overrule, reason, error, published };
+    const { outcome, replaces = null, overrule, reason, intact_since = null, error, revision: published = -1 } = result;
+    return { ...change, outcome, replaces, overrule, reason, intact_since, error, published };
   });
   /** @type {(...outcomes: string[]) => typeof results} */
   const having = (...outcomes) => results.filter((result) => outcomes.includes(result.outcome));
@@ -265,9 +269,9 @@ async function relayBatch() {
   const stale = JSON.stringify(having("stale"), ["ids", "label", "revision", "overrule"]);
   const judged = await withAccountsLocked(idsOf(having("stale")), BEHIND, [stale]);
   const advanced = await take(FORGET, [...idsOf(having("saved", "unchanged")), ...judged]);
-  for (const { ids, label, replaces, reason, published } of having("conflict")) {
+  for (const { ids, label, replaces, reason, published, intact_since } of having("conflict")) {
     const doubt = `the label was ${reason}, and the relay cannot tell if these keys are newer: check them, then call reset_keys`;
-    await withAccountsLocked(ids, RESOLVE, [replaces, doubt, label, reason, published, onlyWriter]);
+    await withAccountsLocked(ids, RESOLVE, [replaces, doubt, label, reason, published, onlyWriter, intact_since]);
   }
   for (const { ids, label, revision, error } of having("invalid")) {
     await withAccountsLocked(ids, REFUSE, [error, label, revision]);

@@ -459,25 +459,30 @@ test("no row undoes a phone's revocation that a recovery has lost with no trace"
   assert.deepEqual(await failed(), []);
 });
 
-test("a reset that is still queued is held after a recovery only by TRUNCATE fresh", {
-  timeout: 300_000,
-}, async (t) => {
-  const { sql, folder, keyferry, relay, lookUp } = await startService(t);
-  await sql("INSERT INTO accounts VALUES ('held', 'first'), ('repeated', 'first')");
+test("a reset or sign-up that is still queued is held after a recovery", { timeout: 300_000 }, async (t) => {
+  const { sql, folder, keyferry, relay, set, lookUp, failed } = await startService(t);
+  await sql("INSERT INTO accounts VALUES ('erased', 'first'), ('reset', 'first')");
+  await relay();
+  await set("erased", null);
+  await keyferry("erase", "erased");
   await relay();
   const backup = join(folder, "backup");
   const [{ tree_size, root }] = JSON.parse(await keyferry("backup", "--to", backup)).logs;
-  await sql("SELECT reset_keys(label, 'stolen') FROM accounts");
-  await writeFile(join(folder, "sent"), (await sql("TABLE dump")).map((row) => `${row.line}\n`).join(""));
+  await set("erased", "stolen");
+  for (const label of ["new", "reset"]) await sql("SELECT reset_keys($1, 'stolen')", label);
+  const lines = (await sql("TABLE dump")).map(({ line }) => ({ ...JSON.parse(line), replaces: "old:1" }));
+  await writeFile(join(folder, "sent"), lines.map((line) => `${JSON.stringify(line)}\n`).join(""));
   await keyferry("publish", join(folder, "sent")); // as a relay does that is killed once it has sent
-  for (const label of ["held", "repeated"]) await keyferry("update", "--device", label, label, "revoked by a phone");
+  const labels = ["erased", "new", "reset"];
+  for (const label of labels) await keyferry("update", "--device", label, label, "revoked by a phone");
   await recoverWithNoTrace(folder, keyferry, backup, `old=${tree_size}:${root}`);
-  await sql("DELETE FROM fresh WHERE label = 'held'"); // what the README's TRUNCATE does, for this account alone
   await relay();
-  assert.doesNotMatch(await lookUp("held"), /stolen/);
-  await t.test("and with no such step", { todo: "a known issue" }, async () => {
-    assert.doesNotMatch(await lookUp("repeated"), /stolen/);
-  });
+  for (const label of labels) assert.doesNotMatch(await lookUp(label), /stolen/);
+  assert.deepEqual(await failed(), labels);
+
+  await sql("SELECT reset_keys(label, 'confirmed') FROM accounts");
+  await relay();
+  for (const label of labels) assert.match(await lookUp(label), /confirmed/);
 });
 
 test("a bulk change reads no row of the outbox twice, though that was empty", { timeout: 60_000 }, async (t) => {

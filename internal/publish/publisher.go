@@ -248,6 +248,9 @@ func resultOf(log *layout.Log, answer *protocol.RowResults, i int) Result {
 	if said.Next > 0 {
 		r.Revision = new(said.Next - 1)
 	}
+	if said.Outcome.Conflict() && answer.IntactSince > 0 {
+		r.IntactSince = time.UnixMilli(int64(answer.IntactSince)).UTC()
+	}
 	conflict := func(reason Reason) { r.conflict(reason, Place{Log: log.Name, Versions: said.Versions}) }
 	switch said.Outcome {
 	case protocol.RowMoved:

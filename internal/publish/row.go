@@ -125,6 +125,8 @@ type Result struct {
 	Replaces Place       `json:"replaces,omitzero"`
 	Overrule Place       `json:"overrule,omitzero"` // the Replaces that would save a row whose label has a greater revision
 	Error    string      `json:"error,omitempty"`
+	// IntactSince comes with a conflict after a recovery. A row that was made before it may have been saved, replaced and lost.
+	IntactSince time.Time `json:"intact_since,omitzero"`
 }
 
 // Rejected returns the result for a row that could not be read.
@@ -140,7 +142,7 @@ func (r *Result) conflict(reason Reason, replaces Place) {
 // The row is stale only if another row has shown that the source has reached that revision.
 func (r *Result) outrank(next uint64, reached bool) {
 	r.Overrule = Place{r.Replaces.Log, r.Replaces.Versions, next}
-	r.Outcome, r.Reason, r.Replaces, r.Error = Stale, "", Place{}, ""
+	r.Outcome, r.Reason, r.Replaces, r.Error, r.IntactSince = Stale, "", Place{}, "", time.Time{}
 	if !reached {
 		r.Outcome = Invalid
 		r.Error = fmt.Sprint("the label has a greater revision, perhaps from a backup; if the source has never reached that, overrule it with ", r.Overrule)

@@ -12,6 +12,7 @@ import (
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/model/write"
 	"keyferry.example/keyferry/internal/serve/cell"
+	"keyferry.example/keyferry/internal/serve/follow"
 	"keyferry.example/keyferry/internal/serve/query"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
@@ -21,7 +22,40 @@ import (
 
 // servePublish implements protocol.Publish.
 func (w *writer) servePublish(ctx context.Context, rows *protocol.RowBatch) (*protocol.RowResults, error) {
-	return w.scatterRows(ctx, protocol.Publish, w.publishHere, rows)
+	results, err := w.scatterRows(ctx, protocol.Publish, w.publishHere, rows)
+	if err != nil || rows.Here || !slices.ContainsFunc(results.Each, func(r protocol.RowResult) bool { return r.Outcome.Conflict() }) {
+		return results, err
+	}
+	if results.IntactSince, err = w.intactSince(ctx, results.Size); err != nil {
+		for i, r := range results.Each {
+			if r.Outcome.Conflict() {
+				results.Each[i] = protocol.RowResult{}
+			}
+		}
+	}
+	return partly(results, err)
+}
+
+// intactSince returns the time of the log's latest record of a recovery. A recovery's sources have stopped before it writes any.
+// A log that took its labels by a move knows only that some recovery lost rows before that move began.
+func (n *node) intactSince(ctx context.Context, size kt.Size) (since kt.Timestamp, _ error) {
+	id := n.cell.Place().Log.ID()
+	for _, label := range [][]byte{protocol.RowsLostLabel(), protocol.TopicFilling.Label(id), chain.TopicRecovery.Label(id)} {
+		record, err := n.fetchReserved(ctx, &reservedQuestion{label, size})
+		if err != nil {
+			return 0, err
+		} else if len(record.value) == 0 {
+			continue
+		}
+		v, err := n.follower.Await(ctx, record.position.Size(), follow.LagLimit)
+		if err != nil {
+			return 0, err
+		}
+		if since = max(since, v.Store.Log().Entry(record.position).Timestamp); v.Store.Err() != nil {
+			return 0, v.Store.Err()
+		}
+	}
+	return since, nil
 }
 
 // scatterRows has the holder of each row's label answer for it, by running here.

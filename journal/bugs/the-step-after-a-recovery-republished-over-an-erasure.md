@@ -15,5 +15,4 @@ outcome now runs the relay with `--phones-never-write`.
 
 **Cost.** After any recovery, a name that was registered again since the backup waits for `reset_keys`.
 
-**Left.** A sign-up or reset that was published, but is still queued when a recovery loses it, is published again, unless the operator empties `fresh` first, as the README now says.
-"a reset that is still queued…" shows both. We thought of counting a row's sends, but with two relays every reset after a recovery would then get an error.
+**Left.** A sign-up or reset that was published, but was still queued when a recovery lost it, was published again, until [a later fix](a-queued-reset-was-published-again-after-a-recovery.md).

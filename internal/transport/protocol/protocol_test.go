@@ -34,7 +34,7 @@ var examples = []wire.Message{
 	&Puts{Copy, []Item{published}, true},
 	&Writes{{Label: item.Label, Leaves: write.Leaves, Values: write.Values, Steps: write.Steps, Published: published.Published}},
 	&RowBatch{[]Row{{item.Label, item.Value, MaxRevision, true, 2, 0}}, true},
-	&RowResults{1, []RowResult{{RowRecovered, 2, 3, kt.Opening{4}, []byte("proof")}}, "busy"},
+	&RowResults{1, []RowResult{{RowRecovered, 2, 3, kt.Opening{4}, []byte("proof")}}, "busy", 5},
 	&Keys{[]kt.SearchKey{leaf.Key}, 1},
 	&Inclusion{head, []kt.Hash{{1}}, 2, []byte{3}},
 	&Labels{[][]byte{item.Label}, true},
@@ -69,6 +69,8 @@ func addedSince(example wire.Message) []int {
 	switch example := example.(type) {
 	case *PutResults:
 		return []int{2, 2 + len(wire.Append(nil, new(Blob(example.Each[0].Proof))))}
+	case *RowResults:
+		return []int{1}
 	case *Answer:
 		return []int{1 + len(example.Outcome)}
 	case *Ballot:

@@ -110,6 +110,9 @@ const (
 // Current reports whether the outcome says that the row's value is its label's last version.
 func (o RowOutcome) Current() bool { return o == RowSaved || o == RowUnchanged || o == RowSame }
 
+// Conflict reports whether the row is refused until it names its label's version.
+func (o RowOutcome) Conflict() bool { return o == RowErased || o == RowWritten || o == RowRecovered }
+
 // RowResult is the fate of one row, and its label as the deciding head shows it.
 type RowResult struct {
 	Outcome  RowOutcome
@@ -126,6 +129,8 @@ type RowResults struct {
 	Each []RowResult
 	// Obstacle says why some row is RowUnsettled.
 	Obstacle string
+	// IntactSince comes with a conflict. No recovery has lost a write that was made after it. It is zero if the log knows of no recovery.
+	IntactSince kt.Timestamp
 }
 
 // Code implements wire.Message.
@@ -140,6 +145,9 @@ func (r *RowResults) Code(c *wire.Codec) {
 		c.Require(result.Outcome <= RowAbsent)
 	})
 	wire.String(c, &r.Obstacle)
+	if !c.Reading() || c.Unread() > 0 { // release 0.7.0 ends here
+		wire.Uint(c, &r.IntactSince)
+	}
 }
 
 func anyPublished(items []Item) bool {
