@@ -27,6 +27,8 @@ A new leader has found nobody, so it needs no record. The change only withholds 
 **A wrong guess.** The new seeds first failed with the fix. Across a cut, the simulated name servers lead to any copy of a node that is in reach, so the leader did find the earlier machine at the address. That is the first case below.
 
 **What is left.** If the leader's own files or name server lead to the earlier machine, that machine is the server, and only the clocks end the other's lease. A process of 0.7.0, or one behind a relay of 0.7.0, names no process, and counts as before.
+`TestAnEarlierMachineOfRelease070AcknowledgesForNoReplacement` shows that, and is expected to fail. To drop such an acknowledgement would stop a move during the roll, since an upgraded server behind a relay of 0.7.0 sends the same.
+The next release can drop it, as it need not run beside 0.7.0.
 
 **Cost.** In a move, one handshake with each server for each new leader, new revision or restart, 32 at a time. A move waits for a server that the leader cannot dial, even if it renews through a relay.
 

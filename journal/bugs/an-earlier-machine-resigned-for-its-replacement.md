@@ -24,6 +24,15 @@ The one that takes over can then release the name, but only from the listed addr
 **What is left.** An earlier machine that ran still [acknowledged for its replacement](an-earlier-machine-acknowledged-for-its-replacement.md), until a later fix.
 A removed name has no address, so any process that is enrolled under it can release it. A takeover rests on the leader's memory, so it needs a renewal before the leader changes.
 
+`TestAnEarlierMachineDoesNotReleaseAReplacementThatWasRemoved` shows the removed name's case, and is expected to fail. The earlier machine can enrol before the removal, or after it through a relay with old files.
+The leader cannot tell that from a server that crashed and started again. We weighed three mends, and built none:
+
+| Option | Verdict |
+| --- | --- |
+| No process takes over an unlisted name's enrolment | It misses a machine that starts before the removal, and lets an earlier process that was enrolled first release a later one. |
+| A takeover from a process that has not resigned lets no process release the name | Every server that had ever crashed would have to be declared off, unless the leader dials each one that restarts. |
+| Keep a removed server's last address in `former_servers`, and dial that | It would cover both orders, and is the one to try. It changes the files, and a removed server must then answer at its address until it has resigned. |
+
 **Tests.** `TestAnEarlierMachineThatIsStoppedDoesNotReleaseItsReplacement` and `TestASupersededFollowerLetsItsReplacementResign` failed before.
 `TestAReplacementResignsOnceItsEarlierMachineHasBeenStopped` passed before, and holds the fix to its takeover.
 
