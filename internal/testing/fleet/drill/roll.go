@@ -1,13 +1,12 @@
 package drill
 
-import (
-	"sync"
-	"time"
-)
+import "sync"
 
 // Real sleepers each have a processor of their own, so no phone waits for another. If each generator kept to its own
 // sleepers, the one that its host starves would set the length of the wave. So a shard keeps a roll of what its sleepers have
-// yet to do, and any shard's process that has run out of work takes some. See journal/the-limit-of-the-wave.md.
+// yet to do, and any shard's process that has run out of work takes some.
+// The roll alone holds a step that nobody has begun. It gives each away once and for good, to its own process as to any other,
+// so no stall of either side can have one done twice. See journal/no-step-twice.md.
 
 // sleeperStep is what a sleeper does next.
 type sleeperStep int
@@ -18,10 +17,6 @@ const (
 	finished
 )
 
-// loanLength is how long a shard may say nothing of a step before that counts as lost, and is lent again. It outlasts any request
-// and a server's longest postponement, since no real phone has a twin that repeats a slow step.
-const loanLength = 45 * time.Second
-
 // errand is one step of one sleeper.
 type errand struct {
 	Sleeper int
@@ -30,9 +25,15 @@ type errand struct {
 	Bytes   uint64 // that its earlier step was sent
 }
 
+// message names a call to a roll. A call that gets no answer is repeated under the same name, and takes effect once.
+type message struct {
+	Shard  int // that sends it
+	Serial uint64
+}
+
 // request asks a roll for work.
 type request struct {
-	Shard  int // that asks
+	Name   message
 	Latest sleeperStep
 	Most   int
 }
@@ -46,21 +47,17 @@ type loan struct {
 // roll is one shard's sleepers. It is safe for concurrent use.
 type roll struct {
 	mu       sync.Mutex
-	errands  []errand        // each sleeper's next
-	waiting  [finished][]int // the sleepers whose step has not been lent, in order
-	lent     map[int]*term   // by sleeper
+	errands  []errand          // each sleeper's next
+	waiting  [finished][]int   // the sleepers whose step has not been lent, in order
+	lent     map[int]int       // the shard that has each sleeper's step
+	loans    map[message][]int // the sleepers that each request has got
+	heard    map[message]bool  // the calls with outcomes
 	left     int
 	finished chan struct{} // closed once no sleeper is left
 }
 
-// term is the latest loan of a step.
-type term struct {
-	shard int
-	ends  time.Time
-}
-
 func newRoll(states [][]byte) *roll {
-	r := &roll{lent: map[int]*term{}, left: len(states), finished: make(chan struct{})}
+	r := &roll{lent: map[int]int{}, loans: map[message][]int{}, heard: map[message]bool{}, left: len(states), finished: make(chan struct{})}
 	for i, state := range states {
 		r.errands, r.waiting[proving] = append(r.errands, errand{Sleeper: i, State: state}), append(r.waiting[proving], i)
 	}
@@ -70,40 +67,50 @@ func newRoll(states [][]byte) *roll {
 	return r
 }
 
-// lend hands out proofs before closings, and of each the steps that nobody has begun before those that are overdue.
-func (r *roll) lend(q request, now time.Time) (l loan) {
+// lend hands out proofs before closings. A repeated request gets the same loan, even an empty one, since its first copy may arrive last.
+func (r *roll) lend(q request) (l loan) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	add := func(sleeper int) {
-		l.Errands, r.lent[sleeper] = append(l.Errands, r.errands[sleeper]), &term{q.Shard, now.Add(loanLength)}
+	sleepers, repeated := r.loans[q.Name]
+	for s := proving; !repeated && s <= min(q.Latest, closing); s++ {
+		for ; len(sleepers) < q.Most && len(r.waiting[s]) > 0; r.waiting[s] = r.waiting[s][1:] {
+			sleepers, r.lent[r.waiting[s][0]] = append(sleepers, r.waiting[s][0]), q.Name.Shard
+		}
 	}
-	for s := proving; s <= min(q.Latest, closing); s++ {
-		for ; len(l.Errands) < q.Most && len(r.waiting[s]) > 0; r.waiting[s] = r.waiting[s][1:] {
-			add(r.waiting[s][0])
-		}
-		for sleeper, t := range r.lent {
-			if len(l.Errands) >= q.Most {
-				break
-			}
-			if r.errands[sleeper].Step == s && t.shard != q.Shard && now.After(t.ends) {
-				add(sleeper)
-			}
-		}
+	r.loans[q.Name] = sleepers
+	for _, sleeper := range sleepers {
+		l.Errands = append(l.Errands, r.errands[sleeper])
 	}
 	l.Last = r.left == 0
 	return l
 }
 
-// settle takes account of an outcome, and reports whether it is the first to end its step.
-func (r *roll) settle(o *outcome, now time.Time) (first bool) {
+// hear reports whether a call with outcomes is new.
+func (r *roll) hear(m message) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	e, t := &r.errands[o.Sleeper], r.lent[o.Sleeper]
-	switch {
-	case t == nil || e.Step != o.Step:
-		return false
-	case o.Refusal != "":
-		t.ends = now.Add(loanLength)
+	repeated := r.heard[m]
+	r.heard[m] = true
+	return !repeated
+}
+
+// holders counts, for each shard, the steps that it has taken and not ended.
+func (r *roll) holders() map[int]int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	steps := map[int]int{}
+	for _, shard := range r.lent {
+		steps[shard]++
+	}
+	return steps
+}
+
+// settle takes account of an outcome, and reports whether it is the first to end its step.
+func (r *roll) settle(o *outcome) (first bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	e := &r.errands[o.Sleeper]
+	if _, lent := r.lent[o.Sleeper]; !lent || e.Step != o.Step || o.Refusal != "" {
 		return false
 	}
 	delete(r.lent, o.Sleeper)

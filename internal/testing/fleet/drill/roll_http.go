@@ -32,7 +32,7 @@ func serveGob[Q, A any](serve func(*Q) (A, error)) http.Handler {
 			http.Error(w, err.Error(), http.StatusBadRequest)
 			return
 		}
-		_ = gob.NewEncoder(w).Encode(answer) // what a caller fails to get is lent again
+		_ = gob.NewEncoder(w).Encode(answer) // a caller that fails to get it asks again
 	}), largestRollCall)
 }
 

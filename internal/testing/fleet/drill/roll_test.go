@@ -11,92 +11,123 @@ import (
 	"time"
 )
 
-func TestARollLendsEachStepInTurn(t *testing.T) {
-	r, began := newRoll([][]byte{{0}, {1}}), time.Now()
-	lend := func(shard int, latest sleeperStep, after time.Duration, want ...int) []errand {
+func TestARollLendsEachStepOnce(t *testing.T) {
+	r := newRoll([][]byte{{0}, {1}})
+	lend := func(name message, latest sleeperStep, want ...int) []errand {
 		t.Helper()
 		var got []int
-		errands := r.lend(request{shard, latest, 1}, began.Add(after)).Errands
+		errands := r.lend(request{name, latest, 1}).Errands
 		for _, e := range errands {
 			got = append(got, e.Sleeper, int(e.Step))
 		}
 		if !slices.Equal(got, want) {
-			t.Fatalf("after %v shard %d was lent the sleeper and step %v, not %v", after, shard, got, want)
+			t.Fatalf("%+v was lent the sleeper and step %v, not %v", name, got, want)
 		}
 		return errands
 	}
 	settle := func(o outcome, want bool) {
 		t.Helper()
-		if r.settle(&o, began) != want {
+		if r.settle(&o) != want {
 			t.Fatalf("%+v should end its step: %t", o, want)
 		}
 	}
 	settle(outcome{Sleeper: 0}, false) // it was not lent
-	lend(0, closing, 0, 0, int(proving))
+	lend(message{0, 1}, closing, 0, int(proving))
+	lend(message{0, 1}, closing, 0, int(proving)) // the answer was lost
+	lend(message{1, 1}, closing, 1, int(proving))
+	lend(message{0, 2}, closing)
 	settle(outcome{Sleeper: 0, State: []byte{7}, Bytes: 100}, true)
 	settle(outcome{Sleeper: 0}, false)
-	lend(0, closing, 0, 1, int(proving)) // before the other's closing
-	lend(1, proving, loanLength)
-	lend(0, proving, 2*loanLength) // never twice to one shard
-	lend(1, proving, 2*loanLength, 1, int(proving))
+	lend(message{0, 2}, closing) // a late copy, whose answer nobody reads
+	lend(message{1, 2}, proving)
 	settle(outcome{Sleeper: 1, Failure: "a lie"}, true)
-	if e := lend(1, closing, 0, 0, int(closing))[0]; e.State[0] != 7 || e.Bytes != 100 {
+	if e := lend(message{1, 3}, closing, 0, int(closing))[0]; e.State[0] != 7 || e.Bytes != 100 {
 		t.Fatalf("the closing does not go on from the proof: %+v", e)
 	}
 	settle(outcome{Sleeper: 0, Step: closing, Refusal: "come back later"}, false)
-	lend(0, closing, loanLength)
-	lend(0, closing, 2*loanLength, 0, int(closing))
+	lend(message{0, 3}, closing)
+	if held := r.holders(); len(held) != 1 || held[1] != 1 {
+		t.Fatalf("the steps are with %v", held)
+	}
 	settle(outcome{Sleeper: 0, Step: closing}, true)
 	settle(outcome{Sleeper: 0, Step: closing}, false)
-	if <-r.finished; !r.lend(request{0, closing, 1}, began).Last {
+	if <-r.finished; !r.lend(request{message{0, 4}, closing, 1}).Last {
 		t.Fatal("a finished roll does not say so")
 	}
 }
 
-func TestOtherShardsCloseTheSleepersOfAStarvedOne(t *testing.T) {
-	const sleepers, starved = 300, 1
+// One process stalls on all the steps that it has taken, and the first answers to the other's calls are lost after they took effect.
+func TestOtherShardsDoAllThatAStalledOneHasNotTakenAndNothingTwice(t *testing.T) {
+	const sleepers, stalled, inFlight = 300, 1, 16
 	gone := httptest.NewServer(http.NotFoundHandler())
 	defer gone.Close()
-	var rolls []*roll
-	var addresses []string
-	began := time.Now()
-	hasty := func() time.Time { return began.Add(15 * time.Since(began)) } // so that a loan lapses in 3 s
-	for range 2 {
+	var (
+		rolls         []*roll
+		addresses     []string
+		begun, repeat atomic.Int64
+	)
+	for shard := range 2 {
 		r, calls := newRoll(make([][]byte, sleepers)), http.NewServeMux()
-		calls.Handle(lendPath, serveGob(func(q *request) (loan, error) { return r.lend(*q, hasty()), nil }))
-		calls.Handle(settlePath, serveGob(func(told *outcomes) (bool, error) {
-			for i := range told.All {
-				r.settle(&told.All[i], hasty())
+		var loans, tellings atomic.Int64
+		lose := func(name message, calls *atomic.Int64) error {
+			if name.Shard != shard && calls.Add(1) <= 2 {
+				return errors.New("lost")
 			}
-			return true, nil
+			return nil
+		}
+		calls.Handle(lendPath, serveGob(func(q *request) (loan, error) { return r.lend(*q), lose(q.Name, &loans) }))
+		calls.Handle(settlePath, serveGob(func(told *outcomes) (bool, error) {
+			for i, fresh := 0, r.hear(told.Name); fresh && i < len(told.All); i++ {
+				if !r.settle(&told.All[i]) {
+					repeat.Add(1)
+				}
+			}
+			return true, lose(told.Name, &tellings)
 		}))
 		server := httptest.NewServer(calls)
 		defer server.Close()
 		rolls, addresses = append(rolls, r), append(addresses, server.Listener.Addr().String())
 	}
-	process := func(shard int, run func(context.Context, errand, func(outcome))) func(context.Context) {
-		m := &morning{bedroom: bedroom{Rolls: append(addresses, gone.Listener.Addr().String()), Own: shard, InFlight: 16}}
-		return func(ctx context.Context) { m.work(ctx, run) }
-	}
-	stuck := make(chan struct{}, sleepers)
-	defer Background(t.Context(), process(starved, func(ctx context.Context, _ errand, _ func(outcome)) {
-		stuck <- struct{}{}
-		<-ctx.Done()
-	}))()
-	<-stuck
-	defer Background(t.Context(), process(0, func(_ context.Context, e errand, tell func(outcome)) {
-		tell(outcome{Sleeper: e.Sleeper, Step: e.Step})
-	}))()
-	for shard, r := range rolls {
-		select {
-		case <-r.finished:
-		case <-time.After(2 * time.Minute):
-			t.Fatalf("the sleepers of shard %d did not all close", shard)
+	process := func(shard int, wait func(context.Context)) func(context.Context) {
+		m := &morning{bedroom: bedroom{Rolls: append(addresses, gone.Listener.Addr().String()), Own: shard, InFlight: inFlight}}
+		return func(ctx context.Context) {
+			m.work(ctx, func(ctx context.Context, e errand, tell func(outcome)) {
+				begun.Add(1)
+				if wait(ctx); ctx.Err() == nil {
+					tell(outcome{Sleeper: e.Sleeper, Step: e.Step})
+				}
+			})
 		}
+	}
+	stall, wake := context.WithCancel(t.Context())
+	defer Background(t.Context(), process(stalled, func(context.Context) { <-stall.Done() }))()
+	defer wake()
+	await := func(what string, done func() bool) {
+		t.Helper()
+		for began := time.Now(); !done(); time.Sleep(time.Millisecond) {
+			if time.Since(began) > 2*time.Minute {
+				t.Fatalf("%s did not happen: %d steps were begun", what, begun.Load())
+			}
+		}
+	}
+	left := func() (n int) {
+		for _, r := range rolls {
+			r.mu.Lock()
+			n += r.left
+			r.mu.Unlock()
+		}
+		return n
+	}
+	await("the stall", func() bool { return begun.Load() == inFlight })
+	defer Background(t.Context(), process(0, func(context.Context) {}))()
+	await("the other's help", func() bool { return left() <= inFlight+feeders*(1+inFlight/loansInFlight) })
+	wake()
+	await("the end", func() bool { return left() == 0 })
+	if begun.Load() != 2*2*sleepers || repeat.Load() != 0 {
+		t.Errorf("%d sleepers began %d steps, and ended %d twice", 2*sleepers, begun.Load(), repeat.Load())
 	}
 }
 
-// The step would be lent again, and might then succeed. So a failure that was lost on its way would never be judged.
 func TestAnOutcomeOutlastsAFailedCallToItsShard(t *testing.T) {
 	var calls atomic.Int64
 	heard := make(chan outcome, 1)

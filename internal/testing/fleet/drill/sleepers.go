@@ -5,6 +5,8 @@ import (
 	"log"
 	"math/rand/v2"
 	"os"
+	"runtime"
+	"runtime/metrics"
 	"runtime/pprof"
 	"slices"
 	"sync"
@@ -27,13 +29,15 @@ import (
 
 const (
 	sleepersRole = "sleepers"
-	// Each of the feeders holds one loan, so together they hold half as many errands as are in flight.
-	feeders, loansInFlight = 4, 8
+	// Each of the feeders holds one loan, so together they hold a quarter as many errands as are in flight.
+	feeders, loansInFlight = 4, 16
+	// Nobody else can do a step that a process has taken. So it takes none while so many of its tasks wait for each processor.
+	backlogPerCore, backlogPause = 8, 2 * time.Millisecond
 	// tellingPause lets outcomes share a call. A feeder that finds no work waits idlePause for each shard.
 	tellingPause, idlePause = 10 * time.Millisecond, 20 * time.Millisecond
 	retellingPause          = time.Second // follows a call that failed
-	// These bound the calls to other shards. One that gives no loan in time is left alone for lenderRest.
-	borrowLimit, tellingLimit, lenderRest = 3 * time.Second, 20 * time.Second, 10 * time.Second
+	// These bound one try of a call to another shard.
+	borrowLimit, tellingLimit = 3 * time.Second, 20 * time.Second
 )
 
 // bedroom is all that the process is told beforehand.
@@ -62,9 +66,9 @@ type outcome struct {
 
 // outcomes is what one process tells one shard at a time.
 type outcomes struct {
-	Shard int // that tells
-	All   []outcome
-	CPU   time.Duration // that the process has used since it last told any shard
+	Name message
+	All  []outcome
+	CPU  time.Duration // that the process has used since it last told any shard
 }
 
 // RunIfSleepers is to be called early in main. In the process that a wave starts for its sleepers,
@@ -106,18 +110,21 @@ type morning struct {
 	final    kt.SignedRoot
 	began    time.Time
 	toldCPU  atomic.Int64 // the processor time that has been accounted for
+	messages atomic.Uint64
 }
+
+func (m *morning) newMessage() message { return message{m.Own, m.messages.Add(1)} }
 
 // lender is one shard's roll, as the process sees it.
 type lender struct {
 	address    string
 	own        bool
-	restsUntil atomic.Int64 // in Unix nanoseconds
+	unanswered atomic.Int64 // requests that are being repeated
 	untold     chan outcome
 	done       atomic.Bool
 }
 
-// call fails only for another shard, which lends again any errand that is lost.
+// call fails only for another shard.
 func (l *lender) call(ctx context.Context, path string, limit time.Duration, question, answer any) (ok bool) {
 	limited, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
@@ -129,6 +136,16 @@ func (l *lender) call(ctx context.Context, path string, limit time.Duration, que
 		log.Fatal("the sleepers' process: ", err)
 	}
 	return err == nil
+}
+
+// insist repeats a call until it is answered, or ctx ends.
+func (l *lender) insist(ctx context.Context, path string, question, answer any) (ok bool) {
+	for !l.call(ctx, path, tellingLimit, question, answer) {
+		if host.Sleep(ctx, host.OS{}, retellingPause) != nil {
+			return false
+		}
+	}
+	return true
 }
 
 func (m *morning) connect() error {
@@ -160,8 +177,10 @@ func (m *morning) work(ctx context.Context, run func(_ context.Context, _ errand
 		})
 	}
 	defer close(tasks)
+	var repeating sync.WaitGroup
+	defer repeating.Wait()
 	_ = host.Each(host.OS{}, feeders, feeders, func(int) error { // none fails
-		m.feed(ctx, lenders, func(l *lender, e errand) {
+		m.feed(ctx, lenders, &repeating, func(l *lender, e errand) {
 			tasks <- func() { run(ctx, e, func(o outcome) { l.untold <- o }) }
 		})
 		return nil
@@ -170,21 +189,30 @@ func (m *morning) work(ctx context.Context, run func(_ context.Context, _ errand
 
 // feed starts errands until every roll has finished. Each sleeper asks first for the final head and then catches up, so an
 // edge that serves them in order makes all the first requests before any of the second.
-func (m *morning) feed(ctx context.Context, all []*lender, start func(*lender, errand)) {
-	borrow := func(l *lender, latest sleeperStep) (found bool) {
-		var lent loan
-		if l.done.Load() || time.Now().UnixNano() < l.restsUntil.Load() {
-			return false
-		}
-		if !l.call(ctx, lendPath, borrowLimit, request{m.Own, latest, 1 + m.InFlight/loansInFlight}, &lent) {
-			l.restsUntil.Store(time.Now().Add(lenderRest).UnixNano())
-			return false
-		}
+func (m *morning) feed(ctx context.Context, all []*lender, repeating *sync.WaitGroup, start func(*lender, errand)) {
+	begin := func(l *lender, lent *loan) (found bool) {
 		l.done.Store(lent.Last)
 		for _, e := range lent.Errands {
 			start(l, e)
 		}
 		return len(lent.Errands) > 0
+	}
+	borrow := func(l *lender, latest sleeperStep) (found bool) {
+		if l.done.Load() || l.unanswered.Load() > 0 || !awaitProcessors(ctx) {
+			return false
+		}
+		q := request{m.newMessage(), latest, 1 + m.InFlight/loansInFlight}
+		if lent := new(loan); l.call(ctx, lendPath, borrowLimit, q, lent) {
+			return begin(l, lent)
+		}
+		l.unanswered.Add(1)
+		repeating.Go(func() { // the roll may have given this request some steps, which nobody else will get
+			defer l.unanswered.Add(-1)
+			if lent := new(loan); l.insist(ctx, lendPath, q, lent) {
+				begin(l, lent)
+			}
+		})
+		return false
 	}
 	own, others := all[m.Own], slices.Delete(slices.Clone(all), m.Own, m.Own+1)
 	for latest := proving; slices.ContainsFunc(all, func(l *lender) bool { return !l.done.Load() }); latest = closing {
@@ -203,26 +231,35 @@ func (m *morning) feed(ctx context.Context, all []*lender, start func(*lender, e
 	}
 }
 
-// tell passes outcomes on to their shard, and repeats those of a call that fails, since nobody else can judge them.
+// awaitProcessors waits until the process has caught up with the steps that it has, and reports false if ctx ends first.
+func awaitProcessors(ctx context.Context) bool {
+	runnable := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+	for ctx.Err() == nil {
+		if metrics.Read(runnable); runnable[0].Value.Uint64() <= uint64(backlogPerCore*runtime.GOMAXPROCS(0)) {
+			return true
+		}
+		time.Sleep(backlogPause)
+	}
+	return false
+}
+
+// tell passes outcomes on to their shard, and repeats a call that fails, since nobody else can judge them.
 func (m *morning) tell(ctx context.Context, l *lender) {
-	for told := (outcomes{Shard: m.Own}); ctx.Err() == nil; {
-		if len(told.All) == 0 {
-			select {
-			case o := <-l.untold:
-				told.All = append(told.All, o)
-			case <-ctx.Done():
-				return
-			}
+	for ctx.Err() == nil {
+		told := outcomes{Name: m.newMessage()}
+		select {
+		case o := <-l.untold:
+			told.All = append(told.All, o)
+		case <-ctx.Done():
+			return
 		}
 		for range len(l.untold) {
 			told.All = append(told.All, <-l.untold)
 		}
-		used, pause := host.ProcessorTime(), retellingPause
+		used := host.ProcessorTime()
 		told.CPU = used - time.Duration(m.toldCPU.Swap(int64(used)))
-		if l.call(ctx, settlePath, tellingLimit, &told, new(bool)) {
-			told.All, pause = nil, tellingPause
-		}
-		_ = host.Sleep(ctx, host.OS{}, pause) // if ctx has ended, so does the loop
+		l.insist(ctx, settlePath, &told, new(bool))
+		_ = host.Sleep(ctx, host.OS{}, tellingPause) // if ctx has ended, so does the loop
 	}
 }
 

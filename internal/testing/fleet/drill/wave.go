@@ -33,6 +33,8 @@ const (
 	shortestSleep, longestSleep = 14 * 24 * time.Hour, 274 * 24 * time.Hour
 	waveProgressPeriod          = 5 * time.Second
 	longestCalm                 = 6 * time.Second // after the wave
+	// lastWord is how long after the patience a live process has told of every step. A call of the client takes two minutes at most.
+	lastWord = 3 * time.Minute
 	// sleepersProofWait fills the vector code's lanes at a tenth of a full-size shard's rate. Half-empty ones take as long.
 	sleepersProofWait = 25 * time.Millisecond
 )
@@ -134,7 +136,7 @@ func (w *wave) openRoll() (*bedroom, error) {
 	room.Rolls[room.Own] = listener.Addr().String()
 	calls := http.NewServeMux()
 	calls.Handle("POST "+lendPath, serveGob(w.lend))
-	calls.Handle("POST "+settlePath, serveGob(func(told *outcomes) (bool, error) { return true, w.settle(told, told.Shard != room.Own) }))
+	calls.Handle("POST "+settlePath, serveGob(func(told *outcomes) (bool, error) { return true, w.settle(told, told.Name.Shard != room.Own) }))
 	server := &http.Server{Handler: calls, ReadHeaderTimeout: time.Minute}
 	go func() { _ = server.Serve(listener) }() // which ends only when it is closed
 	w.later(server.Close)
@@ -143,9 +145,9 @@ func (w *wave) openRoll() (*bedroom, error) {
 
 func (w *wave) lend(q *request) (loan, error) {
 	if w.returned.Load() == nil {
-		return loan{}, nil
+		q.Most = 0
 	}
-	return w.roll.lend(*q, time.Now()), nil
+	return w.roll.lend(*q), nil
 }
 
 // settle judges what a process has done for this shard's sleepers.
@@ -153,6 +155,9 @@ func (w *wave) settle(told *outcomes, elsewhere bool) error {
 	returned := w.returned.Load()
 	if returned == nil || slices.ContainsFunc(told.All, func(o outcome) bool { return o.Sleeper < 0 || o.Sleeper >= len(w.devices) }) {
 		return errors.New("no such sleeper has returned")
+	}
+	if !w.roll.hear(told.Name) {
+		return nil
 	}
 	w.Record.Note(func(run *measure.Run) { run.Wave.OwnCPU += told.CPU })
 	for i := range told.All {
@@ -239,14 +244,18 @@ func (w *wave) wake(ctx context.Context) error {
 	defer context.AfterFunc(ctx, w.process.HangUp)()
 	defer w.Traffic.Share()()
 	defer w.every(ctx, waveProgressPeriod, func() { w.Say("%4.0f s: sleepers: %s", w.Elapsed().Seconds(), w.describe(last)) })()
+	before := site.OwnMachine()
 	defer func() {
-		w.Record.Note(func(run *measure.Run) { run.Waving = measure.Span{From: began, To: w.Elapsed()} })
+		spent := site.OwnMachine().Plus(before, -1)
+		w.Record.Note(func(run *measure.Run) { run.Waving, run.OwnMachine = measure.Span{From: began, To: w.Elapsed()}, spent })
 	}()
 	ended := make(chan error, 1)
 	go func() { ended <- w.process.Decode(new(bool)) }() // it sends nothing more
 	select {
 	case err := <-ended:
 		return cmp.Or(ctx.Err(), fmt.Errorf("the sleepers' process has ended: %w", err))
+	case <-time.After(w.Patience + lastWord):
+		return fmt.Errorf("some steps of sleepers have no outcome; by the shards that took them: %v", w.roll.holders())
 	case <-w.roll.finished:
 	}
 	var closed, failed int
@@ -255,7 +264,7 @@ func (w *wave) wake(ctx context.Context) error {
 	return nil
 }
 
-// take turns a sleeper's failure into a violation, so that the others go on. A step that was lent twice is judged twice, and counted once.
+// take turns a sleeper's failure into a violation, so that the others go on. It counts every step that ends, so a second end of one would show.
 func (w *wave) take(o *outcome, returned *comeback, elsewhere bool) {
 	if o.Failure == "" && o.Refusal == "" && o.Step == closing {
 		if err := w.daily.Judge.CheckClosed(&w.devices[o.Sleeper], cmp.Or(o.Report, new(client.Report)), returned.final); err != nil {
@@ -268,7 +277,10 @@ func (w *wave) take(o *outcome, returned *comeback, elsewhere bool) {
 	w.Record.Note(func(run *measure.Run) {
 		now := time.Now()
 		run.Wave.FinalSize = uint64(returned.final.Size)
-		switch first := w.roll.settle(o, now); {
+		if o.Refusal == "" {
+			run.Wave.Step(elsewhere)
+		}
+		switch first := w.roll.settle(o); {
 		case o.Refusal != "":
 			run.Wave.Repeats, w.refusal = run.Wave.Repeats+1, o.Refusal
 		case !first:

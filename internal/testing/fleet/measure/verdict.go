@@ -45,6 +45,7 @@ func (r *Run) flaws() (why []string) {
 	flaw(len(r.Merged) < r.Shards, "it has only %d of the %d shards", len(r.Merged), r.Shards)
 	flaw(r.Violations > 0, "it has %d violations", r.Violations)
 	flaw(r.Wave.Closed < r.Wave.Sleepers, "only %d of %d sleepers closed", r.Wave.Closed, r.Wave.Sleepers)
+	flaw(r.Wave.Twice > 0, "%d steps of sleepers were done twice", r.Wave.Twice)
 	flaw(r.Sampled, "it did not check every label, which takes --check-share 1")
 	for _, f := range r.Faults {
 		flaw(f.To-f.From > LongestFault, "the period of %s is longer than %v", f.What, LongestFault)

@@ -71,6 +71,7 @@ func TestTheVerdictSaysWhyARunIsNotClean(t *testing.T) {
 		"an update":         {func(r *Recorder) { r.Add(miss(Update, 10, "refused", "")) }, "missed 1 of 601 updates"},
 		"a violation":       {func(r *Recorder) { r.Violate("P1") }, "1 violations"},
 		"a sleeper":         {note(func(run *Run) { run.Wave.Closed-- }), "only 9 of 10 sleepers"},
+		"a step done twice": {note(func(run *Run) { run.Wave.Twice++ }), "1 steps of sleepers were done twice"},
 		"a sample":          {note(func(run *Run) { run.Sampled = true }), "did not check every label"},
 		"a head start":      {note(func(run *Run) { run.Seconds[0].Moved = 7 }), "began with 7 labels moved"},
 	} {

@@ -20,7 +20,10 @@ type Wave struct {
 	// OwnCPU is what the sleepers themselves used, and Repeats how many of their calls were refused.
 	OwnCPU  time.Duration `json:"own_cpu"`
 	Repeats uint64        `json:"repeats"`
-	// Elsewhere counts the sleepers that another shard's process closed, and Twice the steps that a second process did too.
+	// Steps counts the proofs and closings that ended, and HandedOver those that a shard gave to another's process before anyone began them.
+	Steps      uint64 `json:"steps"`
+	HandedOver uint64 `json:"handed_over"`
+	// Elsewhere counts the sleepers that another shard's process closed, and Twice the steps that ended a second time, which none may.
 	Elsewhere uint64 `json:"elsewhere"`
 	Twice     uint64 `json:"twice"`
 	// FinalSize is that of the old log.
@@ -31,6 +34,14 @@ type Wave struct {
 
 // sleeperBudget is the most bytes that catching up should cost a phone.
 const sleeperBudget = 500_000
+
+// Step counts a proof or a closing that has ended.
+func (w *Wave) Step(handedOver bool) {
+	w.Steps++
+	if handedOver {
+		w.HandedOver++
+	}
+}
 
 // Close counts a sleeper that has closed the old log's history.
 func (w *Wave) Close(bytes uint64, changes int, elsewhere bool) {
@@ -56,6 +67,8 @@ func (w *Wave) merge(other *Wave) {
 	w.Heavy += other.Heavy
 	w.OwnCPU += other.OwnCPU
 	w.Repeats += other.Repeats
+	w.Steps += other.Steps
+	w.HandedOver += other.HandedOver
 	w.Elsewhere += other.Elsewhere
 	w.Twice += other.Twice
 	w.FinalSize = max(w.FinalSize, other.FinalSize)
@@ -79,6 +92,8 @@ type WaveReport struct {
 	PhoneCPU          float64 `json:"phone_cpu_ms"` // for each sleeper
 	PhoneCores        float64 `json:"phone_cores"`
 	Repeats           uint64  `json:"calls_repeated"`
+	Steps             uint64  `json:"steps"`
+	HandedOver        uint64  `json:"steps_handed_over"`
 	Elsewhere         uint64  `json:"closed_by_other_shards"`
 	Twice             uint64  `json:"steps_done_twice"`
 	FinalFrontier     int     `json:"final_frontier"` // how many entries it has
@@ -91,7 +106,7 @@ func (w *Wave) report(length time.Duration) *WaveReport {
 	}
 	return &WaveReport{
 		Sleepers: w.Sleepers, Proved: w.Proved, Closed: w.Closed, Prepared: seconds(w.Prepared), Heavy: w.Heavy,
-		FinalFrontier: bits.OnesCount64(w.FinalSize), Elsewhere: w.Elsewhere, Twice: w.Twice,
+		FinalFrontier: bits.OnesCount64(w.FinalSize), Steps: w.Steps, HandedOver: w.HandedOver, Elsewhere: w.Elsewhere, Twice: w.Twice,
 		PhoneCPU: ratio(1000*w.OwnCPU.Seconds(), float64(w.Sleepers)), PhoneCores: ratio(w.OwnCPU.Seconds(), length.Seconds()), Repeats: w.Repeats,
 		ChangesPerSleeper: ratio(float64(w.Changes), float64(w.Closed)),
 		BytesPerSleeper:   ratio(float64(w.Bytes), float64(w.Closed)),
@@ -125,6 +140,7 @@ func (r *Run) reportWaveCost(report *Report) {
 }
 
 func (w *WaveReport) String() string {
-	return fmt.Sprintf("%d of %d closed, %.0f kB each (p50 %.0f, p99 %.0f, most %.0f; %d over 500); %d calls repeated; the phones used %.1f cores, %.1f ms each",
-		w.Closed, w.Sleepers, w.BytesPerSleeper/1000, w.P50, w.P99, w.Max, w.Heavy, w.Repeats, w.PhoneCores, w.PhoneCPU)
+	return fmt.Sprintf("%d of %d closed, %.0f kB each (p50 %.0f, p99 %.0f, most %.0f; %d over 500); %d calls repeated; the phones used %.1f cores, %.1f ms each; "+
+		"%d steps, of which %d were handed to another shard before they began, and %d done twice",
+		w.Closed, w.Sleepers, w.BytesPerSleeper/1000, w.P50, w.P99, w.Max, w.Heavy, w.Repeats, w.PhoneCores, w.PhoneCPU, w.Steps, w.HandedOver, w.Twice)
 }
