@@ -127,6 +127,7 @@ type meter struct {
 	site.Usage
 	record  *measure.Recorder
 	sampled time.Time
+	machine measure.Spent // the generator's own, as of then
 	// told and own are what the nodes and the generator had used at the end of the last window.
 	told map[string]measure.Node
 	own  time.Duration
@@ -134,15 +135,25 @@ type meter struct {
 
 // sample records what the servers have used since the last call.
 func (m *meter) sample(ctx context.Context) {
-	before, now := m.Total(), time.Now()
-	m.Sample(ctx)
-	m.record.Used(now.Add(-now.Sub(cmp.Or(m.sampled, now))/2), m.Total().Since(before))
+	now := time.Now()
+	m.record.Used(now.Add(-now.Sub(cmp.Or(m.sampled, now))/2), m.read(ctx))
 	m.sampled = now
+}
+
+// read returns what has been used since its last call.
+func (m *meter) read(ctx context.Context) measure.Use {
+	before, machine := m.Total(), site.OwnMachine()
+	m.Sample(ctx)
+	used := m.Total().Since(before)
+	used.Generators, m.machine = machine.Plus(cmp.Or(m.machine, machine), -1), machine
+	return used
 }
 
 // Audit makes the final check of the labels, and says how far it has come.
 func (s *Session) Audit(ctx context.Context, o *phone.Observer, labels iter.Seq[[]byte]) error {
 	s.Say("checking the labels")
+	usage := &meter{Usage: site.Usage{Site: s.Site}}
+	usage.read(ctx)
 	began := time.Now()
 	defer s.every(ctx, progressPeriod*time.Second, func() {
 		var checked, violations uint64
@@ -154,7 +165,8 @@ func (s *Session) Audit(ctx context.Context, o *phone.Observer, labels iter.Seq[
 		home = 1
 	}
 	err := o.Audit(ctx, s.Site.LookupOptions(), labels, func(label []byte) epoch.Partition { return s.Site.Partition(home, label) }, s.moved)
-	s.Record.Note(func(run *measure.Run) { run.CheckTook = time.Since(began) })
+	took, used := time.Since(began), usage.read(ctx)
+	s.Record.Note(func(run *measure.Run) { run.CheckTook, run.CheckUse = took, used.Per(took.Seconds()) })
 	return err
 }
 

@@ -61,11 +61,11 @@ type Report struct {
 	Calm        *Summary `json:"calm,omitempty"`
 	InFaults    *Summary `json:"during_faults,omitempty"`
 	ReplicaLost *Summary `json:"replica_lost,omitempty"`
-	// Unstalled is the whole run outside its faults, less each generator's stalled seconds. It is there only if Stalls is.
-	Unstalled *Summary      `json:"without_stalls,omitempty"`
-	Stalls    *StallReport  `json:"generator_stalls,omitempty"`
-	Stages    []StageReport `json:"stages,omitempty"`
-	Faults    []FaultReport `json:"faults,omitempty"`
+	// The top level's Unstalled leaves out the faults too, and this one does not. They are there only if Stalls is.
+	WholeUnstalled *Summary      `json:"without_stalls_with_faults,omitempty"`
+	Stalls         *StallReport  `json:"generator_stalls,omitempty"`
+	Stages         []StageReport `json:"stages,omitempty"`
+	Faults         []FaultReport `json:"faults,omitempty"`
 	// FaultsNotMade lists those of the schedule that no machine has reported.
 	FaultsNotMade []string `json:"faults_not_made,omitempty"`
 
@@ -113,6 +113,8 @@ type Summary struct {
 	// MissCauses counts every miss. MissServers has, for each cause, those misses whose server is known.
 	MissCauses  map[string]uint64 `json:"miss_causes,omitempty"`
 	MissServers Misses            `json:"miss_servers,omitempty"`
+	// Unstalled leaves out each generator's stalled seconds, if the run has any.
+	Unstalled *Summary `json:"without_stalls,omitempty"`
 }
 
 // FaultReport describes one fault's period.
@@ -195,7 +197,7 @@ func (r *Run) reportFaults(report *Report) {
 	faulty := r.during(anyFault)
 	report.InFaults = r.summary(faulty)
 	report.Calm = r.summary(r.outsideFaults(all))
-	if lost := r.summary(r.during(func(f Fault) bool { return f.Replica })); lost.Seconds > 0 {
+	if lost := r.summary(r.during(ofOneServer)); lost.Seconds > 0 {
 		report.ReplicaLost = lost
 	}
 	for _, f := range r.Faults {
@@ -216,6 +218,8 @@ func (r *Run) outsideFaults(keep func(int) bool) func(int) bool {
 }
 
 func anyFault(Fault) bool { return true }
+
+func ofOneServer(f Fault) bool { return f.Replica }
 
 func (r *Run) summary(keep func(int) bool) *Summary {
 	var length time.Duration

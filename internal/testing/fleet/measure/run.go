@@ -73,6 +73,8 @@ type Run struct {
 	Stages []Stage `json:"stages,omitempty"`
 
 	CheckTook time.Duration `json:"check_took"`
+	// CheckUse is that of a mean second of the final check. Each shard measures the machines that it watches, for as long as it checks.
+	CheckUse Use `json:"check_use,omitzero"`
 
 	GeneratorCPU time.Duration `json:"generator_cpu"`
 	Edge         EdgeUse       `json:"edge"`
@@ -114,6 +116,7 @@ func (r *Run) Merge(other *Run) error {
 	r.describe(other.Examples...)
 	r.Checked, r.Sampled = r.Checked+other.Checked, r.Sampled || other.Sampled
 	r.CheckTook = max(r.CheckTook, other.CheckTook)
+	r.CheckUse.merge(other.CheckUse)
 	r.Wave.merge(&other.Wave)
 	r.GeneratorCPU += other.GeneratorCPU
 	r.Edge = EdgeUse{r.Edge.CPU + other.Edge.CPU, r.Edge.Shared + other.Edge.Shared, r.Edge.Kept + other.Edge.Kept}

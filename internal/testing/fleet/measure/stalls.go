@@ -58,10 +58,24 @@ func (r *Run) reportStalls(report *Report) {
 	for _, seconds := range r.Stalls {
 		report.Stalls.ShardSeconds += len(seconds)
 	}
-	report.Unstalled = r.summary(r.outsideFaults(all))
-	for period, keep := range map[*Period]func(int) bool{
-		report.BeforeMove: r.beforeMove, report.InMove: r.Moving.covers, report.InWave: r.Waving.covers, report.AfterWave: r.afterWave,
+	report.Unstalled, report.WholeUnstalled = r.summary(r.outsideFaults(all)), r.summary(all)
+	for summary, keep := range map[*Summary]func(int) bool{
+		report.Calm: r.outsideFaults(all), report.InFaults: r.during(anyFault), report.ReplicaLost: r.during(ofOneServer),
 	} {
+		if summary != nil {
+			summary.Unstalled = r.summary(keep)
+		}
+	}
+	for i, f := range r.Faults {
+		report.Faults[i].Unstalled = r.summary(f.covers)
+	}
+	periods := map[*Period]func(int) bool{
+		report.BeforeMove: r.beforeMove, report.InMove: r.Moving.covers, report.InWave: r.Waving.covers, report.AfterWave: r.afterWave,
+	}
+	for i, stage := range r.Stages {
+		periods[report.Stages[i].Period] = stage.covers
+	}
+	for period, keep := range periods {
 		if period != nil {
 			period.Unstalled = r.summary(r.outsideFaults(keep))
 		}
@@ -78,5 +92,15 @@ func (r *Report) printStalls(line printLine) {
 	}
 	line("stalls", "generators lagged by over %d ms in %d of their seconds%s", stallMillis, r.Stalls.ShardSeconds, shards)
 	line("", "in those: %s", r.Stalls.describeLoss())
+	line("", "outside those: %s", r.WholeUnstalled.describeLoss())
 	line("", "outside those and the faults: %s", r.Unstalled.describeLoss())
+	if r.Calm != nil {
+		line("", "with those, outside the faults: %s", r.Calm.describeLoss())
+	}
+}
+
+func (s *Summary) printUnstalled(line printLine) {
+	if u := s.Unstalled; u != nil && u.Lookups < s.Lookups {
+		line("", "without stalls: %s", u.describeLoss())
+	}
 }

@@ -28,6 +28,8 @@ type Tail struct {
 	// Usual and Slowest are how the generators' machines spent the wave: the first nine tenths, and the rest.
 	Usual   Spent `json:"usual,omitzero"`
 	Slowest Spent `json:"slowest,omitzero"`
+	// Roles covers the time until nine tenths had finished, or for the check that of each machine's own shard.
+	Roles
 }
 
 // tails describes the phases that took any time, if there are shards to compare.
@@ -52,11 +54,23 @@ func (r *Run) tails() (tails []Tail) {
 			usual := min(first(0.9), len(shards)-1)
 			tail.Usual, tail.Slowest = r.spentInWave(shards[:usual]), r.spentInWave(shards[usual:])
 		}
-		if tail.Last > 0 {
-			tails = append(tails, tail)
+		if tail.Last == 0 {
+			continue
 		}
+		if tail.Roles = r.CheckUse.byRole(r.Nodes, 1); phase.name != "check" {
+			tail.Roles = r.rolesIn(Span{r.Waving.From, r.Waving.From + took(shards[first(0.9)-1])})
+		}
+		tails = append(tails, tail)
 	}
 	return tails
+}
+
+func (r *Run) rolesIn(span Span) Roles {
+	length := r.summary(span.covers).Seconds
+	if length == 0 {
+		return Roles{}
+	}
+	return sum(r.Seconds, span.covers).Use.byRole(r.Nodes, length)
 }
 
 // spentInWave returns the cores of the average one of those shards' machines.

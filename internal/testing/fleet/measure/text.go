@@ -101,11 +101,15 @@ func (r *Report) printEvents(line printLine) {
 	r.AfterWave.print(line, "afterwards")
 	for _, tail := range r.Tails {
 		line("tail", "%v", tail)
+		for _, role := range tail.lines() {
+			line("", "  %s", role)
+		}
 	}
 	for _, f := range r.Faults {
 		line("fault", "%s at %.0f s: write gap %.1f s, lookup p99 %.1f ms, missed %d lookups and %d updates",
 			f.What, f.At, f.WriteGap, f.LookupP99, f.LookupsMissed, f.UpdatesMissed)
 		f.printMisses(line, mostCauses)
+		f.printUnstalled(line)
 		if f.WarmUp != nil {
 			line("", "%v", f.WarmUp)
 		}
@@ -121,13 +125,11 @@ func (p *Period) print(line printLine, name string) {
 	}
 	line(name, "%v; worst 10 s %.1f ms", p.describe(), p.WorstWindowP99)
 	p.printMisses(line, mostCauses)
-	if u := p.Unstalled; u != nil && u.Lookups < p.Lookups {
-		line("", "without stalls: %s", u.describeLoss())
-	}
+	p.printUnstalled(line)
 	line("", "searches a lookup: %s", describeByKind(p.Searches, 1))
 	line("", "cores of the processes: %s", describeByKind(p.Cores, 1))
 	line("", "cores of the machines: %.1f in all", p.MachineCores)
-	for _, role := range describeRoles(p.Machines) {
+	for _, role := range p.lines() {
 		line("", "  %s", role)
 	}
 }
@@ -139,7 +141,10 @@ func (s *Summary) printMisses(line printLine, most int) {
 }
 
 func (s *Summary) describeLoss() string {
-	return fmt.Sprintf("missed %d of %d lookups and %d of %d updates; lookup p99 %.1f ms", s.LookupsMissed, s.Lookups, s.UpdatesMissed, s.Updates, s.LookupP99)
+	return fmt.Sprintf("missed %d of %d lookups and %d of %d updates; lookup p99 %.1f ms (p50 %.1f, worst 10 s %.1f); "+
+		"p99 of updates %.0f ms (p50 %.0f, mid-move %.0f), of syncs %.0f, of monitors %.0f, of head age %.0f; %d missed in all",
+		s.LookupsMissed, s.Lookups, s.UpdatesMissed, s.Updates, s.LookupP99, s.LookupP50, s.WorstWindowP99,
+		s.UpdateP99, s.UpdateP50, s.MidMoveP99, s.SyncP99, s.MonitorP99, s.HeadAgeP99, s.Missed)
 }
 
 func (s *Summary) describe() string {

@@ -28,6 +28,8 @@ type Use struct {
 	// Hops counts the searches that a server answered only with a call to another, and VoterCalls the lookup servers' reads from replicas.
 	Hops       float64 `json:"hops,omitempty"`
 	VoterCalls float64 `json:"voter_calls,omitempty"`
+	// Generators is the time of the generators' own machines.
+	Generators Spent `json:"generators,omitzero"`
 }
 
 // Figures has a number for each machine, or each kind of node.
@@ -43,6 +45,7 @@ func (u *Use) add(other Use, times float64) {
 	addTo(&u.Idle, other.Idle, times)
 	addTo(&u.Faults, other.Faults, times)
 	addTo(&u.Read, other.Read, times)
+	u.Generators = u.Generators.Plus(other.Generators, times)
 	u.Hops += times * other.Hops
 	u.VoterCalls += times * other.VoterCalls
 }
@@ -106,11 +109,15 @@ type Period struct {
 	// Searches is how many each log was sent for a lookup, hedges and the directory's own records included.
 	Searches map[string]float64 `json:"searches_per_lookup"`
 	// Cores is by the nodes' log and role, and Machines by the role of their machines.
-	Cores        map[string]float64  `json:"server_cores"`
-	Machines     map[string]Machines `json:"role_machines"`
-	MachineCores float64             `json:"server_machine_cores"`
-	// Unstalled leaves out each generator's stalled seconds, if the run has any.
-	Unstalled *Summary `json:"without_stalls,omitempty"`
+	Cores map[string]float64 `json:"server_cores"`
+	Roles
+	MachineCores float64 `json:"server_machine_cores"`
+}
+
+// Roles says how each role's machines spent some time.
+type Roles struct {
+	Machines   map[string]Machines `json:"role_machines,omitempty"`
+	Generators Spent               `json:"generator_machines,omitzero"`
 }
 
 // Machines describes those of one role.
@@ -124,8 +131,15 @@ type Machines struct {
 	Available float64 `json:"least_available_mb"`
 }
 
+// Per returns the use in one of so many seconds.
+func (u Use) Per(seconds float64) (rate Use) {
+	rate.add(u, 1/seconds)
+	rate.Available = u.Available
+	return rate
+}
+
 // byRole describes the machines of the given nodes, over so many seconds.
-func (u *Use) byRole(nodes map[string]Node, seconds float64) map[string]Machines {
+func (u *Use) byRole(nodes map[string]Node, seconds float64) Roles {
 	roles := map[string]Machines{}
 	for name, cores := range each(u.Machines, seconds) {
 		role := roleOf(nodes, name)
@@ -138,15 +152,18 @@ func (u *Use) byRole(nodes map[string]Node, seconds float64) map[string]Machines
 			Available: min(cmp.Or(m.Available, available), available),
 		}
 	}
-	return roles
+	return Roles{roles, Spent{}.Plus(u.Generators, 1/seconds)}
 }
 
-// describeRoles returns a line for each role.
-func describeRoles(roles map[string]Machines) (lines []string) {
-	for _, role := range slices.Sorted(maps.Keys(roles)) {
-		m := roles[role]
+// lines returns one for each role.
+func (r Roles) lines() (lines []string) {
+	for _, role := range slices.Sorted(maps.Keys(r.Machines)) {
+		m := r.Machines[role]
 		lines = append(lines, fmt.Sprintf("%s: %.1f cores on %d (busiest %.1f; %s); %.0f major faults/s, %.0f MB/s read; least available %.1f GB",
 			role, m.Busy, m.Count, m.Busiest, m.shares(), m.Faults, m.Read, m.Available/1000))
+	}
+	if r.Generators.Total() > 0 {
+		lines = append(lines, fmt.Sprintf("generators: %.1f cores (%s)", r.Generators.Busy, r.Generators.shares()))
 	}
 	return lines
 }
@@ -160,7 +177,7 @@ func (r *Run) period(keep func(int) bool) *Period {
 	}
 	p.Searches = each(map[string]float64{"old": float64(s.Searches[0]), "new": float64(s.Searches[1])}, float64(p.Lookups))
 	p.Cores, p.MachineCores = each(s.Use.Kinds, p.Seconds), ratio(total(s.Use.Machines), p.Seconds)
-	p.Machines = s.Use.byRole(r.Nodes, p.Seconds)
+	p.Roles = s.Use.byRole(r.Nodes, p.Seconds)
 	return p
 }
 

@@ -100,7 +100,7 @@ func (ws Windows) describe() string {
 		fmt.Fprintf(&b, "; %d of %d sleepers closed", total.Closed, total.Sleepers)
 	}
 	fmt.Fprintf(&b, "; generating takes %.1f cores%s\n", ratio(total.GeneratorCPU.Seconds(), seconds), ws.describeExtremes())
-	for _, role := range describeRoles(total.Ended.Use.byRole(total.Nodes, seconds)) {
+	for _, role := range total.Ended.Use.byRole(total.Nodes, seconds).lines() {
 		fmt.Fprintf(&b, "        %s\n", role)
 	}
 	troubles := total.Troubles

@@ -26,6 +26,8 @@ const (
 	firstTroubles, mostTroubles = 4, 12
 	// earlyInMove is the share of the labels at which the move is profiled. That takes a minute at full size.
 	earlyInMove = 0.05
+	// midWave is the share of the sleepers at which the wave is profiled, once its cold start is over.
+	midWave = 0.3
 
 	profileSeconds = 5
 	// profileLimit is how long one profile may take to arrive. mostProfileBytes bounds all of them together.
@@ -44,6 +46,7 @@ type Profiler struct {
 	severities []float64 // of the troubles that it has profiled, the worst first
 	last       int       // the second of the latest
 	moveDone   bool
+	waveDone   bool
 	bytes      int
 }
 
@@ -74,6 +77,18 @@ func (p *Profiler) Consider(ctx context.Context, windows measure.Windows) {
 func (p *Profiler) choose(windows measure.Windows) (occasion string, nodes []string) {
 	total, severity := windows.Sum(), windows.Severity()
 	nodes = total.WorstNodes()
+	if !p.waveDone && float64(total.Closed) > midWave*float64(total.Sleepers) && total.Closed < total.Sleepers {
+		p.waveDone = true
+		logs := map[string]bool{}
+		return "wave", slices.DeleteFunc(nodes, func(name string) bool { // which leaves the first lookup server of each log
+			node := total.Nodes[name]
+			if node.Role != string(layout.Lookup) || logs[node.Log] {
+				return true
+			}
+			logs[node.Log] = true
+			return false
+		})
+	}
 	if p.wants(total.End, severity) {
 		p.severities, p.last = append(p.severities, severity), total.End
 		slices.Sort(p.severities)

@@ -56,3 +56,14 @@ func TestTheMoveIsProfiledOnceOnEachRole(t *testing.T) {
 		}
 	}
 }
+
+func TestTheWaveIsProfiledOnceOnALookupServerOfEachLog(t *testing.T) {
+	var p Profiler
+	for i, want := range [][]string{nil, {"lookup-1", "new-1"}, nil} {
+		windows := troubled(10*i, 0, 100)
+		windows[0].Sleepers, windows[0].Closed, windows[0].Nodes["new-1"] = 100, uint64(20*i+20), measure.Node{Role: "lookup", Log: "new"}
+		if _, nodes := p.choose(windows); !slices.Equal(nodes, want) {
+			t.Errorf("with %d closed: %v", windows[0].Closed, nodes)
+		}
+	}
+}
