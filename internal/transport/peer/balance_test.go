@@ -129,7 +129,16 @@ func TestOneServerAtAThirdOfItsSpeedDoesNotSetTheP99(t *testing.T) {
 	}
 }
 
-func TestBulkCallsKeepEveryServerBusy(t *testing.T) {
+func TestBulkCallsKeepEveryServerBusy(t *testing.T) { loadWithBulkCalls(t, nil) }
+
+// After a seal an edge's last searches meet a crowd, and from then on it passes on only closings, which are not timed.
+func TestTheWaitsOfLongAgoKeepNoServerFromBulkCalls(t *testing.T) {
+	loadWithBulkCalls(t, []time.Duration{10 * ms, 20 * ms, 600 * ms, 100 * ms, 900 * ms, 300 * ms})
+}
+
+// loadWithBulkCalls expects six servers to be kept busy, whose last timed calls had some waits.
+func loadWithBulkCalls(t *testing.T, waits []time.Duration) {
+	t.Helper()
 	const inFlight, span = 500, 5 * time.Second
 	costs := []time.Duration{6 * ms, 6 * ms, 5 * ms, 5 * ms, 4 * ms, 4 * ms}
 	var (
@@ -139,6 +148,10 @@ func TestBulkCallsKeepEveryServerBusy(t *testing.T) {
 		ended [6]time.Duration // the cost of the calls that have
 		ask   func()
 	)
+	for i, wait := range waits {
+		table.Begin(strconv.Itoa(i), time.Second).End(time.Second+wait, peer.Answered)
+	}
+	c.advance(10 * time.Second)
 	random := rand.New(rand.NewPCG(5, 6))
 	ask = func() {
 		order := random.Perm(len(costs))
@@ -157,7 +170,7 @@ func TestBulkCallsKeepEveryServerBusy(t *testing.T) {
 	}
 	c.advance(span)
 	if least := slices.Min(ended[:]); least < span*99/100 {
-		t.Errorf("a server worked for %v of %v", least, span)
+		t.Errorf("the servers worked for %v of %v", ended, span)
 	}
 }
 

@@ -116,20 +116,21 @@ func (s *state) dueProbe(now time.Duration) bool {
 // So the order is the caller's preference: a fixed one keeps a connection warm, and a shuffled one
 // spreads load. A candidate that has never been timed is expected to take the usual wait.
 func (t *Table) Choose(now, usual time.Duration, candidates iter.Seq[string]) string {
-	return t.choose(now, usual, candidates, slack, (*state).slowerThan)
+	return t.choose(now, usual, candidates, slack, (*state).slowerThan, nil)
 }
 
 // ChooseWarm is Choose where only the first candidate has cached what the call needs. That keeps the call until it is far slower than another.
 func (t *Table) ChooseWarm(now, usual time.Duration, candidates iter.Seq[string]) string {
-	return t.choose(now, usual, candidates, ColdWait, nil)
+	return t.choose(now, usual, candidates, ColdWait, nil, nil)
 }
 
 // ChooseForBulk is Choose for a call that will be begun with BeginBulk. It also passes over a peer that has many of those.
 func (t *Table) ChooseForBulk(now, usual time.Duration, candidates iter.Seq[string]) string {
-	return t.choose(now, usual, candidates, slack, (*state).fullerThan)
+	return t.choose(now, usual, candidates, slack, (*state).fullerThan, (*state).relieves)
 }
 
-func (t *Table) choose(now, usual time.Duration, candidates iter.Seq[string], slack time.Duration, yields func(first, next *state, now time.Duration) bool) string {
+// choose puts the second candidate first if the first yields to it. The first then gets the call whatever its wait, if it wins against the second.
+func (t *Table) choose(now, usual time.Duration, candidates iter.Seq[string], slack time.Duration, yields, wins func(first, next *state, now time.Duration) bool) string {
 	const compared = 4 // candidates that are up; a log may have a thousand
 	type option struct {
 		*state
@@ -155,6 +156,9 @@ func (t *Table) choose(now, usual time.Duration, candidates iter.Seq[string], sl
 	if len(options) > 1 && yields != nil && yields(options[0].state, options[1].state, now) {
 		options[0], options[1] = options[1], options[0]
 	}
+	if len(options) > 1 && wins != nil && wins(options[0].state, options[1].state, now) {
+		return options[0].name
+	}
 	for _, o := range options {
 		if o.wait <= limit || o.dueProbe(now) {
 			return o.name
@@ -174,7 +178,10 @@ func (t *Table) Late(name string, now time.Duration) { t.state(name).late.Store(
 
 // Lately is Expected, but forgets the waits of a peer that owes nothing, and has not been timed for two rounds of probes.
 func (t *Table) Lately(name string, now time.Duration) time.Duration {
-	s := t.state(name)
+	return t.state(name).lately(now)
+}
+
+func (s *state) lately(now time.Duration) time.Duration {
 	if !s.failed.Load() && s.silence(now) == 0 && now > max(time.Duration(s.late.Load()), time.Duration(s.timed.Load())+2*probeAfter) {
 		return 0
 	}
@@ -230,6 +237,12 @@ func (s *state) fullerThan(next *state, now time.Duration) bool {
 		return resting
 	}
 	return float64(s.queued.Load()) > leastRatio*float64(next.queued.Load())+fewCalls
+}
+
+// relieves reports whether a peer has fewer bulk calls than another, and nothing against it but the waits of long ago.
+// Bulk calls never renew those, so they would steer a whole crowd to the same few peers. See journal/what-held-the-wave.md.
+func (s *state) relieves(other *state, now time.Duration) bool {
+	return other.fullerThan(s, now) && s.lately(now) == 0
 }
 
 // between returns a number in a range. It hashes the time, so simulations repeat.
