@@ -31,25 +31,26 @@ func TestNodesHashAsTheirBytesDo(t *testing.T) {
 func TestJobsHashAsSingleNodesDo(t *testing.T) {
 	random := rand.NewChaCha8([32]byte{1})
 	for i := range 2000 {
-		jobs := make([]Job, i%6)
+		jobs, want := make([]Job, i%51), make([]hash, i%51)
 		for k := range jobs {
-			jobs[k] = Job{new(hash), new(hash), new(hash)}
-			random.Read(jobs[k].A[:])
-			random.Read(jobs[k].B[:])
+			a, b := new(hash), new(hash)
+			random.Read(a[:])
+			random.Read(b[:])
+			jobs[k], want[k] = Job{a, b, [...]*hash{new(hash), a, b}[random.Uint64()%3]}, portablePrefix(byte(i), a, b)
 		}
 		Prefixes(byte(i), jobs)
-		for _, j := range jobs {
-			if want := portablePrefix(byte(i), j.A, j.B); *j.Sum != want {
-				t.Fatalf("%d, %x and %x gave %x, want %x", byte(i), *j.A, *j.B, *j.Sum, want)
+		for k, j := range jobs {
+			if *j.Sum != want[k] {
+				t.Fatalf("job %d of %d, with tag %d, gave %x, want %x", k, len(jobs), byte(i), *j.Sum, want[k])
 			}
 		}
 	}
 }
 
 func BenchmarkPrefixes(b *testing.B) {
-	nodes, jobs := make([]hash, 32), make([]Job, 16)
+	nodes, jobs := make([]hash, 128), make([]Job, 64)
 	for i := range jobs {
-		jobs[i] = Job{&nodes[i], &nodes[i+16], &nodes[i+16]}
+		jobs[i] = Job{&nodes[i], &nodes[i+64], &nodes[i+64]}
 	}
 	for b.Loop() {
 		Prefixes(3, jobs)

@@ -28,6 +28,9 @@ var lastBlocks = sync.OnceValue(func() *[256][16][4]uint32 {
 
 // Prefixes computes each job's Sum. None may depend on another's, but a job's may overwrite its own A or B.
 func Prefixes(tag byte, jobs []Job) {
+	if len(jobs) >= fewestInLanes && archsimd.X86.AVX512() {
+		jobs = inLanes(tag, jobs)
+	}
 	if Vector() {
 		for table := lastBlocks(); len(jobs) >= 2; jobs = jobs[2:] {
 			prefixPair(tag, &jobs[0], &jobs[1], table)
