@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/metrics"
+	"runtime/pprof"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -36,6 +37,7 @@ var (
 	machineEntries = flag.Int("entries", math.MaxInt, "the most entries of the move to apply")
 	machineHeads   = flag.Uint64("heads", uint64(fullLogs[0].size), "the old log's size before the move")
 	machinePeriod  = flag.Duration("period", time.Second, "the least time between entries")
+	machineQuiet   = flag.Bool("quiet", false, "make no lookups in the move, so that its processor time is all the writes'")
 )
 
 // The load on all servers together, for each entry.
@@ -138,7 +140,7 @@ func (m *machine) run() (stop func()) {
 		began := time.Now()
 		l.Store = must(Open(host.OS{}, l.config))
 		fmt.Printf("%s: opened in %.1f s\n", l.name, time.Since(began).Seconds())
-		running.Go(func() { l.Run(ctx); l.Close() })
+		running.Go(func() { l.profiled(func() { l.Run(ctx); l.Close() }) })
 	}
 	return func() { cancel(); running.Wait() }
 }
@@ -153,7 +155,9 @@ func (m *machine) move() {
 	}
 	m.old.added, m.new.added = make([]uint16, m.old.people.Accounts), make([]uint16, m.old.people.Accounts)
 	var searches, epochs [2]waits
-	defer m.lookUp(&searches)()
+	if !*machineQuiet {
+		defer m.lookUp(&searches)()
+	}
 	tombstone, meter, due := chain.Value{Kind: chain.KindTombstone}.Encode(), newMeter(), time.Now()
 	for i, batch := range batches[:min(len(batches), *machineEntries)] {
 		written := map[population.Account]bool{}
@@ -169,7 +173,7 @@ func (m *machine) move() {
 				m.logs()[min(m.new.added[a], 1)].write(a, epoch.Value, m.old.value(a, kt.Version(i)))
 			}
 		}
-		inParallel(2, func(log int) { epochs[log].time(m.logs()[log].commit) })
+		inParallel(2, func(log int) { m.logs()[log].profiled(func() { epochs[log].time(m.logs()[log].commit) }) })
 		m.swept.Store(uint64(i) << 32 / uint64(len(batches)))
 		if (i+1)%60 == 0 || i+1 == len(batches) {
 			fmt.Printf("entry %d, %.1f s after it was due: %s\n", i+1, time.Since(due).Seconds(), meter.read())
@@ -181,6 +185,11 @@ func (m *machine) move() {
 		due = due.Add(benchsize.Of(*machinePeriod, 10*time.Millisecond))
 		time.Sleep(time.Until(due))
 	}
+}
+
+// profiled runs a job, which pprof's -tagfocus can then find by the log's name.
+func (l *machineLog) profiled(job func()) {
+	pprof.Do(context.Background(), pprof.Labels("log", l.name), func(context.Context) { job() })
 }
 
 // write adds a version to the next epoch.
