@@ -3,7 +3,7 @@
 package nodehash
 
 import (
-	"unsafe"
+	"sync"
 
 	"simd/archsimd"
 )
@@ -29,11 +29,13 @@ type laneRoom struct {
 	spare    [16]row
 }
 
+// On the stack a room would be cleared for each call, and its rows would lie across lines of the processor's cache.
+var laneRooms = sync.Pool{New: func() any { return new(laneRoom) }}
+
 // inLanes computes as many of the first jobs as repay it, and returns the rest.
 func inLanes(tag byte, jobs []Job) []Job {
-	var stack [unsafe.Sizeof(laneRoom{}) + unsafe.Sizeof(row{})]byte
-	// A row that lay across two lines of the processor's cache would take twice as long to load or store.
-	room := (*laneRoom)(unsafe.Pointer(&stack[-uintptr(unsafe.Pointer(&stack))%unsafe.Sizeof(row{})]))
+	room := laneRooms.Get().(*laneRoom)
+	defer laneRooms.Put(room)
 	tags := repeated(uint32(tag))
 	for len(jobs) >= fewestInLanes {
 		count := min(len(jobs), laneCount)
