@@ -121,7 +121,7 @@ type workspace struct {
 	spots   []spot
 	pages   []int
 	page    page
-	values  [batch]stamped.Change
+	levels  [2][]nodeValue // rehash's changed nodes, and their parents
 	encoded []byte
 }
 
@@ -256,43 +256,6 @@ func (w *workspace) pushChanged(added []freshLeaf, first, count, depth int, plan
 		planned[first], added[i].bucketMany = w.plan.Latest()
 	}
 	return true
-}
-
-// rehash gives some pages, which ascend, the values of their last fresh leaves from an entry on, and hashes the
-// nodes above them. It writes over the list of pages.
-func (w *workspace) rehash(s *shard, pages []int, entry stamp, h horizon) {
-	nodes := pages
-	for i := range nodes {
-		nodes[i] += s.pages()
-	}
-	for range s.levels + 1 {
-		for some := range slices.Chunk(nodes, batch) {
-			w.rehashNodes(s, some, entry, h)
-		}
-		for i := range nodes {
-			nodes[i] /= 2
-		}
-		nodes = slices.Compact(nodes)
-	}
-}
-
-func (w *workspace) rehashNodes(s *shard, nodes []int, entry stamp, h horizon) {
-	w.lines.touchPairs(s, nodes)
-	for i, node := range nodes {
-		if value := &w.values[i]; node >= s.pages() {
-			l := s.fresh.at(s.lastFresh(node - s.pages()))
-			value.Hash, value.Many = l.pageHash, l.pageMany
-		} else {
-			planParent(&w.plan, value, s.lastValue(2*node), s.lastValue(2*node+1))
-		}
-	}
-	w.plan.Run()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for i, node := range nodes {
-		w.values[i].Entry = entry
-		s.extend(node, &w.values[i], h, &w.encoded)
-	}
 }
 
 // planParent has a plan give a node its value from its children's. It leaves the node's entry as it is.

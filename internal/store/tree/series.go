@@ -60,6 +60,14 @@ func (h horizon) next(entry stamp) stamp {
 	return entry
 }
 
+// from returns a shorter horizon that keeps the same entries from a size on.
+func (h horizon) from(size kt.Size) horizon {
+	for len(h) > 0 && kt.Size(h[0]) < size {
+		h = h[1:]
+	}
+	return h
+}
+
 func (h horizon) keeps(entry stamp) bool { return h.next(entry) == entry }
 
 func (h horizon) keepsAll(entries []stamp) bool {
@@ -118,6 +126,24 @@ func (s series) with(h horizon, values ...stamped.Change) series {
 		s[len(s)-1].Entry = entry
 	}
 	return s
+}
+
+// keptUntil drops, in place, the values that no kept entry has, if the last of them ends at some entry. It dates none anew.
+func (s series) keptUntil(h horizon, end stamp) series {
+	kept := 0
+	for i := range s {
+		until := end
+		if i+1 < len(s) {
+			until = s[i+1].Entry
+		}
+		if h.next(s[i].Entry) < until {
+			if kept < i {
+				s[kept] = s[i]
+			}
+			kept++
+		}
+	}
+	return s[:kept]
 }
 
 // The root is node 1, and the children of node i are 2i and 2i+1. A shard numbers its nodes from its own root.

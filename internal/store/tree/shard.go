@@ -163,16 +163,13 @@ func (s *shard) rootValues() series { return slices.Concat(s.stored(0), s.recent
 func (s *shard) extend(node int, value *stamped.Change, h horizon, room *[]byte) {
 	ordinal := s.ordinal(node)
 	b, before := s.changedAt(ordinal), s.recent(ordinal)
-	kept := before[:0].with(h, before...)
-	if last := len(kept) - 1; last >= 0 && kept[last].Entry == h.next(value.Entry) {
-		kept = kept[:last]
-	}
-	if len(kept)+1 == len(before) { // as usual above the pages, where one value comes and one goes
-		kept.with(h, *value)
+	kept := before.keptUntil(h, value.Entry)
+	if len(kept)+1 == len(before) {
+		before[len(kept)] = *value
 		return
 	}
-	next := stamped.Change{Hash: value.Hash, Entry: h.next(value.Entry), Many: value.Many}
-	*room = appendValues(append(le.AppendUint32((*room)[:0], uint32(len(kept)+1)), b[min(len(b), 4):][:len(kept)*valueSize]...), series{next})
+	*room = append(le.AppendUint32((*room)[:0], uint32(len(kept)+1)), b[min(len(b), 4):][:len(kept)*valueSize]...)
+	*room = appendValues(*room, unsafe.Slice(value, 1))
 	if b != nil {
 		s.values.Free(s.changed[ordinal]-1, 4+len(before)*valueSize)
 	}

@@ -71,26 +71,37 @@ func (l *lines) wantOffset(s *shard, node int) {
 	}
 }
 
-// wantSeries adds a node's values since the hot file, and those in the file if it has none or if the whole series is wanted.
-// The first are taken to be one more for each level above the pages. No entry before the earliest will be read.
+// wantRecent adds a node's values since the hot file, and reports whether it has any. They are taken to be one more for each level above the pages.
+func (l *lines) wantRecent(s *shard, node, ordinal int) bool {
+	b := s.changedAt(ordinal)
+	l.want(b[:min(len(b), 4+(1+min(s.levels-depthOf(node), 7))*valueSize)])
+	return b != nil
+}
+
+// wantSeries adds those, and the values in the file if there are none or if the whole series is wanted. No entry before the earliest will be read.
 func (l *lines) wantSeries(s *shard, node int, whole bool, earliest stamp) {
 	ordinal := s.ordinal(node)
-	b, stored := s.changedAt(ordinal), s.unfetched(s.pages()+ordinal, 1)
-	if l.want(b[:min(len(b), 4+(1+min(s.levels-depthOf(node), 7))*valueSize)]); b == nil || whole {
+	if stored := s.unfetched(s.pages()+ordinal, 1); !l.wantRecent(s, node, ordinal) || whole {
 		l.wantStored(stored, len(stored))
 	} else if !host.Cached(stored) && len(s.recent(ordinal).upTo(earliest)) == 0 {
 		l.missing = append(l.missing, stored)
 	}
 }
 
-// touchPairs touches the series of some nodes and of their siblings, for the shard's writer.
-func (l *lines) touchPairs(s *shard, nodes []int) {
-	for _, node := range nodes {
-		if node > 1 {
-			l.wantSeries(s, node, false, stamp(MaxSize))
-			l.wantSeries(s, node^1, false, stamp(MaxSize))
-			l.wantOffset(s, node/2)
+// touchPairs touches, for the shard's writer, the recent values of some nodes and the series of their other siblings.
+func (l *lines) touchPairs(s *shard, nodes []nodeValue) {
+	for i := 0; i < len(nodes); i++ {
+		node := nodes[i].node
+		if l.wantRecent(s, node, s.ordinal(node)); node == 1 {
+			break
 		}
+		if hasSibling(nodes, i) {
+			i++
+			l.wantRecent(s, node^1, s.ordinal(node^1))
+		} else {
+			l.wantSeries(s, node^1, false, stamp(MaxSize))
+		}
+		l.wantOffset(s, node/2)
 	}
 	_ = l.fetch(nil) // only a reader is refused
 	l.touch()
