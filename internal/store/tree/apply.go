@@ -138,8 +138,11 @@ func work(job func(*workspace) error) error {
 	return err
 }
 
-// batch is how many keys or nodes are worked on together. Their waits for memory overlap, and they stay in the cache.
+// batch is how many keys are read together. Their waits for memory overlap, and they stay in the cache.
 const batch = 16
+
+// pagesTogether is the same for the pages that gain leaves. It is more, so that few of their nodes are left over from the hash's lanes.
+const pagesTogether = 32
 
 // insert adds an entry's leaves, which are in order of key, to the shards of a branch. It returns the branch's successor.
 func (w *workspace) insert(b *branch, entry stamp, leaves []kt.Leaf, h horizon) (_ *branch, err error) {
@@ -179,7 +182,7 @@ func (w *workspace) insertInShard(s *shard, entry stamp, leaves []kt.Leaf, h hor
 	s.ask(w.pages...)
 	w.plan.Entries = append(w.plan.Entries[:0], entry)
 	for from := 0; from < len(leaves); {
-		to := w.endOfPage(min(from+batch, len(leaves)) - 1)
+		to := w.endOfPage(min(from+pagesTogether, len(leaves)) - 1)
 		if err := w.hashPages(s, from, to); err != nil {
 			return err
 		}
@@ -205,18 +208,15 @@ func (w *workspace) endOfPage(i int) int {
 	return i
 }
 
-// hashPages gives some of w.fresh their hashes. They must be all the new leaves of at most a batch of pages.
+// hashPages gives some of w.fresh their hashes. They must be all the new leaves of at most pagesTogether pages.
 func (w *workspace) hashPages(s *shard, from, to int) error {
-	_ = w.lines.touchBuckets(w.spots[from:to], nil) // only a reader is refused
-	var planned [batch][pageBuckets + 1]*kt.Hash    // each page's buckets, and then itself
-	for i, first := 0, from; first < to; i, first = i+1, w.endOfPage(first) {
+	var planned [pagesTogether][pageBuckets + 1]*kt.Hash // each page's buckets, and then itself
+	_ = w.lines.touchBuckets(w.spots[from:to], nil)      // only a reader is refused
+	for i, first := 0, from; first < to; i++ {
 		added := w.fresh[first:w.endOfPage(first)]
-		w.page.open(s, w.spots[first].page)
-		if !w.pushChanged(added, 0, pageBuckets, s.pageDepth(), planned[i][:]) {
+		first += len(added)
+		if w.page.open(s, w.spots[first-1].page); !w.pushPage(added, s.pageDepth()+bucketLevels, &planned[i]) {
 			return ErrBadLeaf
-		}
-		for k := range added {
-			planned[i][pageBuckets], added[k].pageMany = w.plan.Latest()
 		}
 	}
 	w.plan.Run()
@@ -229,31 +229,40 @@ func (w *workspace) hashPages(s *shard, from, to int) error {
 	return nil
 }
 
-// pushChanged is page.push for a node, at a depth, that gains some leaves. It hashes their buckets again, and
-// notes where each of those hashes will be. It reports false if a key is repeated.
-func (w *workspace) pushChanged(added []freshLeaf, first, count, depth int, planned []*kt.Hash) bool {
-	switch {
-	case len(added) == 0:
-		w.page.push(&w.plan, first, count)
-		return true
-	case count > 1:
-		middle := sort.Search(len(added), func(i int) bool { return int(added[i].bucket) >= first+count/2 })
-		left := w.plan.Mark()
-		ok := w.pushChanged(added[:middle], first, count/2, depth+1, planned)
-		right := w.plan.Mark()
-		ok = ok && w.pushChanged(added[middle:], first+count/2, count/2, depth+1, planned)
-		w.plan.Join(left, right)
-		return ok
+// pushPage plans w.page with some leaves added. It hashes their buckets, which are at some depth, again, and notes where
+// those hashes and the page's will be. It reports false if a key is repeated.
+func (w *workspace) pushPage(added []freshLeaf, depth int, planned *[pageBuckets + 1]*kt.Hash) bool {
+	var marks [pageBuckets]int
+	var last [pageBuckets]*freshLeaf
+	for _, l := range w.page.fresh {
+		last[l.bucket%pageBuckets] = l
+	}
+	rest, entry := added, added[0].Added
+	for bucket := range pageBuckets {
+		marks[bucket] = w.plan.Mark()
+		count := 0
+		for ; count < len(rest) && int(rest[count].bucket) == bucket; count++ {
+			w.page.fresh = append(w.page.fresh, &rest[count])
+		}
+		if l := last[bucket]; count > 0 {
+			if w.leaves = w.page.appendLeaves(w.leaves[:0], bucket, entry); !ascend(w.leaves) {
+				return false
+			}
+			w.plan.Push(w.leaves, depth)
+			for ; count > 0; count, rest = count-1, rest[1:] {
+				planned[bucket], rest[0].bucketMany = w.plan.Latest()
+			}
+		} else if l != nil {
+			w.plan.PushValue(marks[bucket], &l.bucketHash, entry, l.bucketMany)
+		} else if stored := w.page.values(bucket); len(stored) > 0 {
+			w.plan.PushValue(marks[bucket], &stored.latest().Hash, entry, stored.latest().Many)
+		}
+		for half := 1; bucket&half != 0; half *= 2 { // the nodes that end with this bucket
+			w.plan.Join(marks[bucket+1-2*half], marks[bucket+1-half])
+		}
 	}
 	for i := range added {
-		w.page.fresh = append(w.page.fresh, &added[i])
-	}
-	if w.leaves = w.page.appendLeaves(w.leaves[:0], first, added[0].Added); !ascend(w.leaves) {
-		return false
-	}
-	w.plan.Push(w.leaves, depth)
-	for i := range added {
-		planned[first], added[i].bucketMany = w.plan.Latest()
+		planned[pageBuckets], added[i].pageMany = w.plan.Latest()
 	}
 	return true
 }

@@ -222,10 +222,27 @@ func (p *page) appendLeaves(to stamped.Leaves, bucket int, entry stamp) stamped.
 			to = append(to, &l.Leaf)
 		}
 	}
-	if len(to) > sorted {
-		slices.SortFunc(to[first:], func(a, b *stamped.Leaf) int { return compareKeys(&a.Key, &b.Key) })
-	}
+	sortAfter(to[first:], sorted-first)
 	return to
+}
+
+// sortAfter sorts some leaves by key, given that the first few are in order.
+func sortAfter(leaves stamped.Leaves, sorted int) {
+	const mostInserted = 16
+	if len(leaves)-sorted > mostInserted {
+		slices.SortFunc(leaves, func(a, b *stamped.Leaf) int { return compareKeys(&a.Key, &b.Key) })
+		return
+	}
+	for ; sorted < len(leaves); sorted++ {
+		l, at := leaves[sorted], sorted
+		for start := keyStart(&l.Key); at > 0; at-- {
+			if before := &leaves[at-1].Key; keyStart(before) < start || keyStart(before) == start && compareKeys(before, &l.Key) <= 0 {
+				break
+			}
+			leaves[at] = leaves[at-1]
+		}
+		leaves[at] = l
+	}
 }
 
 // push adds to a plan the series of the node over some buckets, whose number is a power of two. It hashes no leaf.
