@@ -47,7 +47,9 @@ type quorum struct {
 	digest  uint64
 	// voters are one partition's holders. A head needs most of every partition's, so any will do.
 	voters []string
-	gap    time.Duration
+	// quickest are those that a round for the fence asks first.
+	quickest shortlist
+	gap      time.Duration
 	// servers is how many replicas and lookup servers the log has.
 	servers int
 }
@@ -67,32 +69,6 @@ func (k *Keeper) quorum() *quorum {
 	}
 	k.lastQuorum.Store(q)
 	return q
-}
-
-// askMost returns the answers of the first majority of voters. ask returns nil for a voter whose word does not count.
-func askMost[A any](h host.Host, voters []string, ask func(voter string) *A) ([]*A, error) {
-	var changed host.Signal
-	answers := make(chan *A, len(voters))
-	for _, voter := range voters {
-		h.Go(func() {
-			answers <- ask(voter)
-			changed.Fire()
-		})
-	}
-	var counted []*A
-	heard, most := 0, len(voters)/2+1
-	_ = changed.Until(context.Background(), h, pollLimit, func() bool { // counted says how the wait ended
-		for ; len(answers) > 0; heard++ {
-			if answer := <-answers; answer != nil {
-				counted = append(counted, answer)
-			}
-		}
-		return len(counted) >= most || heard-len(counted) > len(voters)-most
-	})
-	if len(counted) < most {
-		return nil, errFewCells
-	}
-	return counted, nil
 }
 
 // Fence returns where the fence was at some instant during the call. It needs no leader.
@@ -156,7 +132,7 @@ func (k *Keeper) askVoters() (furthest epoch.Rank, _ error) {
 	if s.resigned || s.voters.Serial > 0 && s.voters.Digest != q.digest {
 		return 0, errFewCells
 	}
-	words, err := askMost(k.env.Host, q.voters, func(voter string) (word *protocol.VotersFence) {
+	words, err := askQuickest(k.env.Host, q.voters, &q.quickest, func(voter string) (word *protocol.VotersFence) {
 		var err error
 		if voter == k.env.Self.Name {
 			word, err = k.ServeFence(context.Background(), nil)
@@ -203,7 +179,7 @@ func (k *Keeper) ServeForewarning(_ context.Context, fence *epoch.Rank) (*incarn
 // pollVoters returns the states of the first majority to answer, of one partition's holders.
 func (k *Keeper) pollVoters() ([]*protocol.ReplicaState, error) {
 	q := k.quorum()
-	voters, err := askMost(k.env.Host, q.voters, func(voter string) *protocol.ReplicaState {
+	voters, _, err := askMost(k.env.Host, q.voters, nil, func(voter string) *protocol.ReplicaState {
 		if state := k.stateOf(voter); state != nil && state.VotesAs(q.holders[voter]) { // until then, its disk may be old
 			return state
 		}
