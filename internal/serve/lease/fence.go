@@ -21,9 +21,13 @@ import (
 // they have voted on an epoch whose fence is past it. The leader can tell it too, and is asked if they are slow.
 
 const (
-	// leastFenceGap is the shortest time between one server's rounds to the voters. A round costs each end as much as
-	// a few searches, and the answers that it releases mostly wait for an edge's next packet anyway.
+	// usualFenceGap is the least mean time between one server's rounds to the voters. A round costs each end as much as
+	// a few searches, and the lookups that need one wait for half of the gap on average.
+	usualFenceGap = 8 * time.Millisecond
+	// leastFenceGap is the time between two rounds of a server that has lately made fewer than that allows.
 	leastFenceGap = 4 * time.Millisecond
+	// savedGaps is the most time that such a server can save up.
+	savedGaps = 100 * time.Millisecond
 	// voterGap is the least mean time between the calls that all servers' rounds make to one voter.
 	voterGap = 200 * time.Microsecond
 	// leaderAfter is how long the voters have before the leader is asked too. It allows for a round trip between regions.
@@ -69,6 +73,16 @@ func (k *Keeper) quorum() *quorum {
 	}
 	k.lastQuorum.Store(q)
 	return q
+}
+
+// fenceRest returns the Rest between one server's rounds for the fence. Only a busy server's lookups pay for fewer rounds.
+func (k *Keeper) fenceRest() func(time.Duration) time.Duration {
+	var spent time.Duration // the uptime at which the rounds so far would have ended, had each had the usual gap
+	return func(time.Duration) time.Duration {
+		now := k.env.Host.Uptime()
+		spent = max(spent, now-savedGaps) + usualFenceGap
+		return max(spent-now, k.quorum().gap)
+	}
 }
 
 // Fence returns where the fence was at some instant during the call. It needs no leader.

@@ -109,7 +109,7 @@ func NewKeeper(env *role.Env, server Server, process uint64) *Keeper {
 	k.disputes = newQuestions(env.Host, pacing{}, func() (protocol.Promise, error) { return k.renewals.ask(context.Background(), AskLimit) })
 	k.disputes.rounds.Rest = k.disputesRest
 	k.fences = newQuestions(env.Host, pacing{}, k.askFence)
-	k.fences.rounds.Rest = func(time.Duration) time.Duration { return k.quorum().gap }
+	k.fences.rounds.Rest = k.fenceRest()
 	k.polls = newQuestions(env.Host, pacing{rest: pollGap}, k.pollVoters)
 	k.inquiries = host.NewRounds(env.Host, k.askSuccessor)
 	k.past = newPastRounds(env.Host, k.askAboutPast)
