@@ -87,7 +87,7 @@ func (k *Keeper) fenceRest() func(time.Duration) time.Duration {
 
 // Fence returns where the fence was at some instant during the call. It needs no leader.
 func (k *Keeper) Fence(ctx context.Context) (protocol.Fence, error) {
-	rank, err := k.fences.ask(ctx, host.Forever)
+	rank, err := k.fences.next().await(ctx, host.Forever)
 	if err != nil {
 		return protocol.Fence{}, errCannotTell(err)
 	}

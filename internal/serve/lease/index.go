@@ -73,7 +73,7 @@ func (k *Keeper) disputesRest(time.Duration) time.Duration {
 
 // raceStandIns is askStandIns, but gives up once the leader has answered. A distant leader
 // often answers just after its head start, and the stand-ins would then take a further round trip.
-func (k *Keeper) raceStandIns(ctx context.Context, renewal nextQuestion[protocol.Promise], labels []Label, sent time.Time, indexes []Index, until time.Duration) {
+func (k *Keeper) raceStandIns(ctx context.Context, renewal *question[protocol.Promise], labels []Label, sent time.Time, indexes []Index, until time.Duration) {
 	_ = host.All(ctx, k.env.Host, func(ctx context.Context) error { // the error only ends the other task
 		k.askStandIns(ctx, labels, sent, indexes, until)
 		return errAnswered

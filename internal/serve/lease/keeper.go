@@ -61,10 +61,10 @@ type Keeper struct {
 	// heardTokenKeys says that some lease has named the token keys since the process started.
 	heardTokenKeys atomic.Bool
 
-	renewals   questions[protocol.Promise]
-	disputes   questions[protocol.Promise] // renewals at a slower pace: see Snapshot.Disputed
-	fences     questions[epoch.Rank]
-	polls      questions[[]*protocol.ReplicaState]
+	renewals   *questions[protocol.Promise]
+	disputes   *questions[protocol.Promise] // renewals at a slower pace: see Snapshot.Disputed
+	fences     *questions[epoch.Rank]
+	polls      *questions[[]*protocol.ReplicaState]
 	inquiries  *host.Rounds[inquiry, []bool]
 	successors rpc.Peers
 	past       *pastRounds
