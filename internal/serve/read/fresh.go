@@ -106,7 +106,11 @@ func (r *Path) settleAlone(ctx context.Context, q *query.Query, v *follow.View, 
 	if r.decide(q, size, false).Step == lease.Answer {
 		return true
 	}
-	left, err := r.hasLeft(ctx, v, q, size)
+	var left bool
+	var err error
+	if v.Head.Final || r.bits.Rank(q.Hash) < v.Head.Marks.Fenced { // no other label has a tombstone
+		left, err = r.hasLeft(ctx, v, q, size)
+	}
 	step := r.decide(q, size, left).Step
 	if err == nil && step == lease.Refuse {
 		err = api.Errorf(api.Behind, "head %d is too far behind the log to be called current", size)
