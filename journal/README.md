@@ -95,6 +95,7 @@ Where a later entry changed part of a decision, the row says so.
 | [Leases carry token keys](leases-carry-token-keys.md) | How does a dropped key reach a server with old files? |
 | [No token before a lease](no-token-before-a-lease.md) | How does a sealed server with old files refuse a dropped key? |
 | [A horizon for the fence](a-horizon-for-the-fence.md) | How does P3 hold with no right clock? It replaces the timed waits of the entries above. |
+| [Fewer rounds for the fence](fewer-rounds-for-the-fence.md) | How often, and whom, must a server ask in a move? |
 | [A past value needs a round](past-values-need-a-round.md) | How does a thawed server show no erased value? |
 | [What a share leaves out](what-a-share-leaves-out.md) | Where could a write that a server did not pull mislead it? |
 

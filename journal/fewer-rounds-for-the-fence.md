@@ -50,4 +50,4 @@ But over a tenth of lookups wait for a round, so their longest wait goes almost 
 | Always give the first two voters 10 ms, as the study's prototype did | Across regions every round outlasts that, so it saves no call, and adds 10 ms whenever the third voter was the one to need. |
 | A delay that follows the last round trip | It would save the third call across regions. But the loss of a region would then cost two round trips, which is past the 120 ms after which the leader is asked. |
 | Keep the two voters for as long as they answer in time | A voter 8 ms away would never give its place back to one beside the server. Hence one full round a second. |
-| A fixed rest | At 60 lookups a second, a third would meet a rest of 8 ms, in a cluster that has no cores to gain. |
+| A fixed rest | At 60 lookups a second, two in five would meet a rest of 8 ms (calculated), in a cluster that has no cores to gain. |
