@@ -47,7 +47,8 @@ func (a *Advisor) advise(now, gap time.Duration) time.Duration {
 func (a *Advisor) renew(period time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	used, cores, weight := a.Used(), float64(a.Cores), float64(period)/float64(period+adviceMemory)
+	const weight = float64(advicePeriod) / float64(advicePeriod+adviceMemory) // of a long period too, so the advice outlasts a pause
+	used, cores := a.Used(), float64(a.Cores)
 	a.busy += weight * (float64(used-a.used)/float64(period)/cores - a.busy)
 	a.steady += weight * (float64(a.covered.Swap(0))/float64(period) - a.steady)
 	a.used = used

@@ -76,3 +76,17 @@ func (beatingWork) Do(_ context.Context, call Call) {
 	call.on.send(frame{kind: kindHeartbeat}, 0)
 	call.Answer(nil, nil)
 }
+
+// Edges prefer the quicker holder, so a server that came back advising no space would draw more than its share.
+func TestAPauseDoesNotUndoTheAdvice(t *testing.T) {
+	const cores, step = 8, longestAdvice / 32
+	var now, used time.Duration
+	a := &Advisor{Cores: cores, Used: func() time.Duration { return used }}
+	for ; now < 10*time.Second; now += step {
+		used += cores * step * 6 / 10
+		a.advise(now, longestAdvice)
+	}
+	if space := a.advise(now+30*time.Second, 30*time.Second); space != longestAdvice {
+		t.Errorf("it advises %v", space)
+	}
+}
