@@ -31,14 +31,22 @@ func (e *element) store(l0, l1, l2, l3, l4 ints) {
 	l4.Store(&e[4])
 }
 
+// combine does not multiply, which on Intel takes three times the work of an addition, and fifteen times as long.
 func (*avx512) combine(out, a *element, k int64, b *element) {
-	times := archsimd.BroadcastInt64x8(k)
-	out.store(
-		load(&b[0]).Mul(times).Add(load(&a[0])),
-		load(&b[1]).Mul(times).Add(load(&a[1])),
-		load(&b[2]).Mul(times).Add(load(&a[2])),
-		load(&b[3]).Mul(times).Add(load(&a[3])),
-		load(&b[4]).Mul(times).Add(load(&a[4])))
+	a0, a1, a2, a3, a4 := load(&a[0]), load(&a[1]), load(&a[2]), load(&a[3]), load(&a[4])
+	b0, b1, b2, b3, b4 := load(&b[0]), load(&b[1]), load(&b[2]), load(&b[3]), load(&b[4])
+	switch k {
+	case 0:
+		out.store(a0, a1, a2, a3, a4)
+	case 1:
+		out.store(a0.Add(b0), a1.Add(b1), a2.Add(b2), a3.Add(b3), a4.Add(b4))
+	case -1:
+		out.store(a0.Sub(b0), a1.Sub(b1), a2.Sub(b2), a3.Sub(b3), a4.Sub(b4))
+	case 2:
+		out.store(a0.Add(b0.Add(b0)), a1.Add(b1.Add(b1)), a2.Add(b2.Add(b2)), a3.Add(b3.Add(b3)), a4.Add(b4.Add(b4)))
+	default:
+		out.store(a0.Sub(b0.Add(b0)), a1.Sub(b1.Add(b1)), a2.Sub(b2.Add(b2)), a3.Sub(b3.Add(b3)), a4.Sub(b4.Add(b4)))
+	}
 }
 
 var (
