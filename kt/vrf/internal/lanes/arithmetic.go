@@ -48,6 +48,9 @@ type arithmetic interface {
 	negate(e *element, where mask)
 	// pick sets each lane to that of the element whose index has the bits m0, m1 and m2. It loads them all.
 	pick(out *element, from *[8]element, m0, m1, m2 mask)
+	// shuffle sets each lane of each element to the lane, of the same element in from, whose number has the bits m0, m1 and m2.
+	// It loads them all. The two lists must differ.
+	shuffle(out, from *[8]element, m0, m1, m2 mask)
 	lane(e *element, lane int) limbs
 	setLane(e *element, lane int, l limbs)
 }

@@ -180,6 +180,27 @@ func (*avx2) pick(out *element, from *[8]element, m0, m1, m2 mask) {
 	}
 }
 
+// These registers permute only words of 32 bits. firstLane takes both of the first lane, and each bit of a lane's number adds a step.
+var (
+	firstLane = [4]int64{1 << 32, 1 << 32, 1 << 32, 1 << 32}
+	laneStep  = [4]int64{2<<32 | 2, 2<<32 | 2, 2<<32 | 2, 2<<32 | 2}
+)
+
+func (*avx2) shuffle(out, from *[8]element, m0, m1, m2 mask) {
+	for i := range 2 {
+		step := archsimd.LoadInt64x4(&laneStep)
+		by := archsimd.LoadInt64x4(&firstLane).Add(spreadHalf(m0, i).And(step)).Add(spreadHalf(m1, i).And(step.Add(step))).AsUint32x8()
+		lower, upper := spreadHalf(^m2, i), spreadHalf(m2, i)
+		for e := range from {
+			in, h := from[e].halves(), &out[e].halves()[i]
+			for j := range h {
+				a, b := load4(&in[0][j]).AsUint32x8().Permute(by).AsInt64x4(), load4(&in[1][j]).AsUint32x8().Permute(by).AsInt64x4()
+				a.And(lower).Add(b.And(upper)).AsFloat64x4().Store(&h[j])
+			}
+		}
+	}
+}
+
 func (*avx2) lane(e *element, lane int) (l limbs) {
 	for i := range l {
 		l[i] = int64(e.halves()[lane/4][i][lane%4])

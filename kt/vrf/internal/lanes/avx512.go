@@ -82,6 +82,14 @@ func (*avx512) pick(out *element, from *[8]element, m0, m1, m2 mask) {
 	}
 }
 
+func (*avx512) shuffle(out, from *[8]element, m0, m1, m2 mask) {
+	by := ints{}.Sub(spread(m0)).Sub(spread(m1).ShiftAllLeft(1)).Sub(spread(m2).ShiftAllLeft(2)).AsUint64x8()
+	for i := range from {
+		e := &from[i]
+		out[i].store(load(&e[0]).Permute(by), load(&e[1]).Permute(by), load(&e[2]).Permute(by), load(&e[3]).Permute(by), load(&e[4]).Permute(by))
+	}
+}
+
 func (*avx512) lane(e *element, lane int) (l limbs) {
 	for i := range intLimbs {
 		l[i] = e[i][lane]

@@ -58,16 +58,14 @@ type Curve struct {
 	order        number
 	cofactorBits int
 	usesT        bool
-	generator    *affineComb
+	generator    *[windows]window
 }
 
 func newCurve(c Curve, x, y *big.Int) *Curve {
 	w := new(workspace)
 	w.h[0] = point{x: c.constant(x), y: c.constant(y)}
 	c.fromAffine(&w.h[0])
-	c.prepareCombs(w, 1)
-	c.generator = new(affineComb)
-	c.setAffineComb(c.generator, &w.combs[0])
+	c.generator = c.tabulate(w)
 	return &c
 }
 

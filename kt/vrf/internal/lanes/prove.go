@@ -42,6 +42,7 @@ type workspace struct {
 	before [maxGroups * (combTables*combEntries + 1)]element
 
 	byH         affineComb
+	shuffled    [combEntries]element
 	tooth, term point
 	twice       [combTeeth - 1]point
 	results     [maxGroups]struct{ gamma, u, v, cleared point }
@@ -71,7 +72,7 @@ func (c *Curve) Prove(out []Points, secret []byte, p Prover) bool {
 		c.setAffineComb(&w.byH, &w.combs[g])
 		c.multiply(w, &r.gamma, &w.byH, &key)
 		c.multiply(w, &r.v, &w.byH, &nonces)
-		c.multiply(w, &r.u, c.generator, &nonces)
+		c.multiplyGenerator(w, &r.u, &nonces)
 		c.setPoint(&r.cleared, &r.gamma)
 		c.clearCofactor(w, &r.cleared)
 		points = append(points, &r.gamma, &r.u, &r.v, &r.cleared)

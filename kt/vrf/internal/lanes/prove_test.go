@@ -165,6 +165,33 @@ func (r *reference) refusedDoublings(t *testing.T) (refused int) {
 	return refused
 }
 
+// A scalar of one bit, or just under, takes an end of each window's table. Random ones seldom do.
+func TestEveryWindowOfTheGenerator(t *testing.T) {
+	for _, r := range references(t) {
+		var nonces [][]byte
+		for bit := range scalarSigns {
+			for _, k := range near(power(bit+1), 1) {
+				nonces = append(nonces, r.encode(k.Mod(k, r.order)))
+			}
+		}
+		for some := range slices.Chunk(nonces, MaxBatch) {
+			if !r.check(t, r.encode(big.NewInt(0x123456789)), &script{nonces: some}) {
+				t.Errorf("%s: no points for the nonces %x", r.name, some)
+			}
+		}
+	}
+}
+
+// With this nonce the last window adds 15×2^252 times the generator to itself.
+func TestP256ReportsEqualPointsInTheLastWindow(t *testing.T) {
+	for _, r := range references(t) {
+		k := new(big.Int).Lsh(big.NewInt(30), 252)
+		if gave := r.check(t, r.encode(big.NewInt(0x123456789)), &script{nonces: [][]byte{r.encode(k.Mod(k, r.order))}}); gave == r.isP256() {
+			t.Errorf("%s: it gave points: %v", r.name, gave)
+		}
+	}
+}
+
 // These are the candidates that no hash will give: numbers next to 0, to p and to powers of two,
 // which include encodings that are not canonical and points of small order.
 func TestEdgeCandidates(t *testing.T) {

@@ -171,21 +171,16 @@ func (n number) less(m number) bool {
 	return n[i] < m[i]
 }
 
-// recomputeU reads the combs of the generator and of the key, with one run of doublings for both.
+// recomputeU reads the key's comb, and then the generator's windows.
 func (c *Curve) recomputeU(w *workspace, u *point, key *Key, k *scalars) {
 	c.read(u, &key.comb, 0, &k.challenges, combSpacing-1)
 	c.fromAffine(u)
-	for bit := combSpacing - 1; bit >= 0; bit-- {
-		if bit < combSpacing-1 {
-			c.double(u, 1, &w.scratch)
-			c.read(&w.term, &key.comb, 0, &k.challenges, bit)
-			c.addAffine(u, &w.term, &w.scratch)
-		}
-		for table := range combTables {
-			c.read(&w.term, c.generator, table, &k.responses, bit)
-			c.addAffine(u, &w.term, &w.scratch)
-		}
+	for bit := combSpacing - 2; bit >= 0; bit-- {
+		c.double(u, 1, &w.scratch)
+		c.read(&w.term, &key.comb, 0, &k.challenges, bit)
+		c.addAffine(u, &w.term, &w.scratch)
 	}
+	c.addWindows(w, u, 0, &k.responses)
 	c.addWhere(w, k.even, u, &key.affine)
 }
 
