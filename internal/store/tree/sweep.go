@@ -309,6 +309,11 @@ func (t *Tree) install(p *partition, old, next *branch, h horizon) error {
 	defer p.mu.Unlock()
 	fresh := &old.shard.fresh
 	err := work(func(w *workspace) error {
+		if s := next.shard; s != nil && s.levels == old.shard.levels {
+			w.carry(s, fresh, h)
+			next = &branch{node: s.node, shard: s, values: s.rootValues()}
+			return nil
+		}
 		return fresh.eachEntry(fresh.below(h.size()), func(entry stamp, leaves []kt.Leaf) (err error) {
 			next, err = w.insert(next, entry, leaves, h)
 			return err
@@ -323,4 +328,18 @@ func (t *Tree) install(p *partition, old, next *branch, h horizon) error {
 	t.count(old.shard, -1)
 	p.root.Store(p.root.Load().with(next))
 	return nil
+}
+
+// carry gives a shard the fresh leaves that came after its horizon, from one with the same pages. Their hashes still hold, so it reads no page.
+func (w *workspace) carry(s *shard, fresh *freshLeaves, h horizon) {
+	w.fresh, w.pages = w.fresh[:0], w.pages[:0]
+	for number := fresh.below(h.size()) + 1; number <= fresh.count; number++ {
+		l := fresh.at(number)
+		page, _ := s.place(&l.Key)
+		if w.fresh, w.pages = append(w.fresh, *l), append(w.pages, page); number == fresh.count || fresh.at(number+1).Added != l.Added {
+			s.add(w.fresh)
+			w.rehash(s, slices.Compact(w.pages), l.Added, h)
+			w.fresh, w.pages = w.fresh[:0], w.pages[:0]
+		}
+	}
 }
