@@ -20,7 +20,6 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/store/tree"
 	"keyferry.example/keyferry/internal/testing/benchsize"
 	"keyferry.example/keyferry/internal/testing/fleet/population"
 	"keyferry.example/keyferry/kt"
@@ -178,7 +177,6 @@ func (m *machine) move() {
 		m.swept.Store(uint64(i) << 32 / uint64(len(batches)))
 		if (i+1)%60 == 0 || i+1 == len(batches) {
 			fmt.Printf("entry %d, %.1f s after it was due: %s\n", i+1, time.Since(due).Seconds(), meter.read())
-			fmt.Printf("  siblings supplied for each leaf: %.2f\n", float64(tree.SuppliedSiblings.Swap(0))/float64(tree.SuppliedLeaves.Swap(0)))
 			for log, l := range m.logs() {
 				u := l.tree.Usage()
 				fmt.Printf("  %s: epochs %s; searches %s; %d fresh in %d MB; %s\n", l.name, epochs[log].take(), searches[log].take(), u.Fresh, u.FreshBytes/1e6, l.holdings())

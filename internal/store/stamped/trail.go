@@ -86,18 +86,3 @@ func (t *Trail) SetSiblings(entries []Stamp, paths []kt.Path) {
 		}
 	}
 }
-
-// PushTrail is Push for the node, at a depth, in which a leaf has some trail at the plan's only entry.
-func (p *Plan) PushTrail(l *Leaf, t *Trail, depth int) {
-	value, siblings := planned{hash: p.Sum(), entry: p.Entries[0]}, t.Siblings
-	p.Leaf(value.hash, &l.Leaf)
-	for d := int(t.Ends[0].Depth) - 1; d >= depth; d-- {
-		children := [2]planned{noLeaves, noLeaves}
-		if last := len(siblings) - 1; last >= 0 && int(siblings[last].Depth) == d {
-			children[1-l.Key.Bit(d)], siblings = planned{hash: &siblings[last].Hash}, siblings[:last]
-		}
-		children[l.Key.Bit(d)] = value
-		value = p.parent(value.entry, children[0], children[1])
-	}
-	p.stack = append(p.stack, value)
-}

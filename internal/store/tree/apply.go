@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sort"
 	"sync"
-	"sync/atomic"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
@@ -124,9 +123,6 @@ type workspace struct {
 	page    page
 	levels  [2][]nodeValue // rehash's changed nodes, and their parents
 	encoded []byte
-
-	trails    []stamped.Trail
-	nextTrail int
 }
 
 var workspaces = sync.Pool{New: func() any { return new(workspace) }}
@@ -215,12 +211,7 @@ func (w *workspace) endOfPage(i int) int {
 // hashPages gives some of w.fresh their hashes. They must be all the new leaves of at most pagesTogether pages.
 func (w *workspace) hashPages(s *shard, from, to int) error {
 	var planned [pagesTogether][pageBuckets + 1]*kt.Hash // each page's buckets, and then itself
-	w.lines.headsOnly = true
-	_ = w.lines.touchBuckets(w.spots[from:to], nil) // only a reader is refused
-	if !w.actAsVoter(s, from, to) {
-		return ErrBadLeaf
-	}
-	w.nextTrail = 0
+	_ = w.lines.touchBuckets(w.spots[from:to], nil)      // only a reader is refused
 	for i, first := 0, from; first < to; i++ {
 		added := w.fresh[first:w.endOfPage(first)]
 		first += len(added)
@@ -250,12 +241,14 @@ func (w *workspace) pushPage(added []freshLeaf, depth int, planned *[pageBuckets
 	for bucket := range pageBuckets {
 		marks[bucket] = w.plan.Mark()
 		count := 0
-		for count < len(rest) && int(rest[count].bucket) == bucket {
-			count++
+		for ; count < len(rest) && int(rest[count].bucket) == bucket; count++ {
+			w.page.fresh = append(w.page.fresh, &rest[count])
 		}
 		if l := last[bucket]; count > 0 {
-			w.plan.PushTrail(&rest[0].Leaf, &w.trails[w.nextTrail], depth)
-			w.nextTrail += count
+			if w.leaves = w.page.appendLeaves(w.leaves[:0], bucket, entry); !ascend(w.leaves) {
+				return false
+			}
+			w.plan.Push(w.leaves, depth)
 			for ; count > 0; count, rest = count-1, rest[1:] {
 				planned[bucket], rest[0].bucketMany = w.plan.Latest()
 			}
@@ -284,38 +277,4 @@ func planParent(plan *stamped.Plan, parent, left, right *stamped.Change) {
 	default:
 		parent.Hash = right.Hash
 	}
-}
-
-// SuppliedLeaves and SuppliedSiblings count what voters would send.
-var SuppliedLeaves, SuppliedSiblings atomic.Int64
-
-// actAsVoter works out what a voter would send with each new leaf: its siblings within its bucket.
-// This is a prototype, in which a profile tells the voter's time from the follower's.
-func (w *workspace) actAsVoter(s *shard, from, to int) bool {
-	w.lines.headsOnly = false
-	_ = w.lines.touchBuckets(w.spots[from:to], nil)
-	w.trails = slices.Grow(w.trails[:0], to-from)[:to-from]
-	for first := from; first < to; {
-		w.page.open(s, w.spots[first].page)
-		end := w.endOfPage(first)
-		for i := first; i < end; i++ {
-			w.page.fresh = append(w.page.fresh, &w.fresh[i])
-		}
-		for ; first < end; first++ {
-			l, trail := &w.fresh[first], &w.trails[first-from]
-			if w.leaves = w.page.appendLeaves(w.leaves[:0], int(l.bucket), l.Added); !ascend(w.leaves) {
-				return false
-			}
-			trail.Reset()
-			w.plan.Trace(trail, w.leaves, &l.Key, s.pageDepth()+bucketLevels)
-		}
-	}
-	w.plan.Run()
-	siblings := 0
-	for i := range w.trails {
-		siblings += len(w.trails[i].Siblings)
-	}
-	SuppliedLeaves.Add(int64(to - from))
-	SuppliedSiblings.Add(int64(siblings))
-	return true
 }

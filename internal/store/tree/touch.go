@@ -22,8 +22,6 @@ const (
 type lines struct {
 	bytes   []*byte
 	missing [][]byte // pieces that must first come from the disk
-
-	headsOnly bool // no bucket's leaves are wanted
 }
 
 func (l *lines) want(b []byte) {
@@ -142,7 +140,7 @@ func (l *lines) touchBuckets(spots []spot, r *Reader) error {
 		l.touch()
 	}
 	for i := range spots {
-		if at := &spots[i]; !at.cached && !l.headsOnly {
+		if at := &spots[i]; !at.cached {
 			page := at.shard.splitPage(at.page, at.shard.unfetched(at.page, 1)) // the last round has touched its counts
 			l.want(page.bucket(at.bucket))
 		}
