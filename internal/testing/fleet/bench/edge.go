@@ -3,7 +3,6 @@ package bench
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -51,11 +50,11 @@ func (r *EdgeReport) String() string {
 // edgePhones is how many requests are in flight while an edge's cost is measured.
 const edgePhones = 64
 
-// way is a transport and an address.
+// way is a protocol and an address.
 type way struct {
 	name      string
-	transport api.Transport
 	url       string
+	http2     bool
 	newTokens bool
 	bare      bool
 }
@@ -86,19 +85,17 @@ func Edge(ctx context.Context, c Config) (report *EdgeReport, err error) {
 }
 
 func (p *prober) compareWays(ctx context.Context) (*EdgeReport, error) {
-	log, roots := p.site.Layout().Logs[0], p.site.Credentials().Roots()
-	http1, http2 := overHTTP(&http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, MaxIdleConnsPerHost: edgePhones}),
-		overHTTP(&http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, ForceAttemptHTTP2: true})
+	log := p.site.Layout().Logs[0]
 	ways := []way{
-		{name: "straight to the server", transport: http1, url: log.Lookups[0].URL()},
-		{name: "a bare reply of that length", transport: http1, url: "https://" + p.floor.address, bare: true},
-		{name: "through the edge, HTTP/1.1", transport: http1, url: log.URLs[0]},
-		{name: "through the edge, HTTP/2", transport: http2, url: log.URLs[0]},
-		{name: "straight, with a new token", transport: http1, url: log.Lookups[0].URL(), newTokens: true},
-		{name: "through the edge, new token", transport: http1, url: log.URLs[0], newTokens: true},
+		{name: "straight to the server", url: log.Lookups[0].URL()},
+		{name: "a bare reply of that length", url: "https://" + p.floor.address, bare: true},
+		{name: "through the edge, HTTP/1.1", url: log.URLs[0]},
+		{name: "through the edge, HTTP/2", url: log.URLs[0], http2: true},
+		{name: "straight, with a new token", url: log.Lookups[0].URL(), newTokens: true},
+		{name: "through the edge, new token", url: log.URLs[0], newTokens: true},
 	}
 	n, results := max(p.Requests/rounds, 10), make([][]Way, len(ways))
-	for round := range 1 + rounds { // the first warms the connections and the tops
+	for round := range 1 + rounds { // the first warms the caches and the tops
 		for i, w := range ways {
 			length := 0
 			if w.bare {
@@ -129,8 +126,13 @@ func (p *prober) measureWay(ctx context.Context, w way, first, n, bareLength int
 	search := func(i int) kt.SearchRequest {
 		return kt.SearchRequest{Last: p.view.Size(), Label: p.people.Label(p.plain.account(first + i))}
 	}
+	phones, err := p.connect(ctx, w)
+	if err != nil {
+		return Way{}, err
+	}
+	defer phones.close()
 	send := func(i int) (err error) {
-		replies[i], err = w.transport.RoundTrip(ctx, w.url, &api.Request{
+		replies[i], err = phones.RoundTrip(ctx, w.url, &api.Request{
 			Op: api.OpSearch, Body: search(i).Encode(), Token: tokens[i], Nonce: api.TimeNonce(time.Now()),
 			Received: func(bytes int) { received.Add(int64(bytes)) },
 		})
@@ -159,6 +161,16 @@ func (p *prober) measureWay(ctx context.Context, w way, first, n, bareLength int
 	}, err
 }
 
+// connect returns the callers of one round. They are new, since a server ends a busy connection that is 40 s old.
+func (p *prober) connect(ctx context.Context, w way) (*callers, error) {
+	phones := newCallers(edgePhones, p.site.Credentials().Roots(), w.http2)
+	if !w.bare {
+		return phones, phones.connect(ctx, w.url)
+	}
+	_, err := p.floor.measure(1, func(url string) error { return phones.connect(ctx, url) }) // which starts it answering
+	return phones, err
+}
+
 // edgeCPU reads the processor time that the edge has used from its metrics.
 func (p *prober) edgeCPU() (time.Duration, error) {
 	response, err := http.Get("http://" + p.site.Edges()[0].Metrics + "/metrics")
@@ -172,8 +184,4 @@ func (p *prober) edgeCPU() (time.Duration, error) {
 		_, err = fmt.Sscan(rest, &seconds)
 	}
 	return time.Duration(seconds * float64(time.Second)), err
-}
-
-func overHTTP(pool *http.Transport) api.Transport {
-	return api.TransportOver(api.SenderOf(pool.RoundTrip))
 }
