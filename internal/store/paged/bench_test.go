@@ -31,6 +31,10 @@ const (
 
 var shardsFlag = flag.Int("shards", 512, "how many of a full-size store's 4096 shards the benchmarks fill, a multiple of 16")
 
+var partitionBits = flag.Int("partition-bits", 8, "12 spreads the filled shards over about as many partitions as a whole store has")
+
+var guardFlag = flag.Bool("guard", false, "ends BenchmarkFullSize with searches on a guarded disk, which then stays guarded")
+
 // filledShards is usually an eighth of the shards, which is far more than any processor's cache holds. The others have a few leaves.
 func filledShards() int { return benchsize.Of(*shardsFlag, 16) }
 
@@ -124,7 +128,7 @@ func (d drawnShards) shards(context.Context, epoch.Partition) func(*shardsReques
 
 // newBenchStore returns a store with a tree and the end of a log tree, and no other file.
 func newBenchStore(t *testing.B, l fullLog) *benchStore {
-	config := Config{Bits: 8, Window: week, Memory: 29 << 30, Disk: host.Dir(t.TempDir())}
+	config := Config{Bits: epoch.Bits(*partitionBits), Window: week, Memory: 29 << 30, Disk: host.Dir(t.TempDir())}
 	b := (&benchStore{Store: &Store{host: host.OS{}, config: config, life: context.Background()}, roots: map[kt.Position]kt.Hash{}}).seeded(filledShards())
 	for p := range config.Bits.All().End {
 		b.config.Share.Partitions = append(b.config.Share.Partitions, p)
@@ -151,9 +155,9 @@ func newBenchStore(t *testing.B, l fullLog) *benchStore {
 	}}
 	c := &confirmed{head: &epoch.Head{Header: epoch.Header{Position: l.size.Last()}}, log: logTree{file: b, first: l.size - min(l.size, longestSpan)}}
 	loader := loader{host: b.host, config: b.config, from: from, size: c.head.Size(), entries: kt.SearchEntries(b, l.size, week)}
-	must(0, host.Each(b.host, 256, 4, func(p int) error { return loader.loadPartition(t.Context(), epoch.Partition(p)) }))
+	must(0, host.Each(b.host, 1<<config.Bits, 4, func(p int) error { return loader.loadPartition(t.Context(), epoch.Partition(p)) }))
 	b.tree = must(tree.Open(b.host, b.config.diskOf, tree.Config{
-		Bits: 8, Range: config.Bits.All(), Budget: mostHeap * int64(filledShards()) >> 12, TrailBytes: config.trailBytes(), Workers: 1,
+		Bits: config.Bits, Range: config.Bits.All(), Budget: mostHeap * int64(filledShards()) >> 12, TrailBytes: config.trailBytes(), Workers: 1,
 	}))
 	t.Cleanup(b.tree.Close)
 	for _, entry := range loader.entries {
@@ -179,10 +183,11 @@ func (*benchStore) Subtree(int, uint64) kt.Hash { return kt.Hash{} }
 // move adds an entry of the move, and returns its leaves' number and the processor time that inserting and sweeping them took.
 func (b *benchStore) move() (count int, took time.Duration) {
 	c := *b.confirmed.Load()
-	e := &epoch.Epoch{Header: epoch.Header{Position: kt.Position(c.log.size())}, Range: b.config.Bits.All(), Slices: make([]epoch.Slice, 256)}
+	e := &epoch.Epoch{Header: epoch.Header{Position: kt.Position(c.log.size())}, Range: b.config.Bits.All(), Slices: make([]epoch.Slice, 1<<b.config.Bits)}
 	for ; count < filledShards()*moveRate>>12; count++ {
 		l := b.leaf(b.IntN(filledShards()))
-		e.Slices[l.Key[0]].Leaves = append(e.Slices[l.Key[0]].Leaves, l)
+		slice := &e.Slices[b.config.Bits.OfKey(&l.Key)]
+		slice.Leaves = append(slice.Leaves, l)
 	}
 	began := processorTime()
 	for b.tree.SweepIsDue() {
@@ -224,16 +229,22 @@ func BenchmarkFullSize(b *testing.B) {
 	for _, l := range fullLogs {
 		b.Run(l.name, func(b *testing.B) {
 			s := newBenchStore(b, l)
-			b.Run("warm", func(b *testing.B) { s.search(b, true) })
-			b.Run("edge", func(b *testing.B) { s.search(b, true) })
-			b.Run("phone", func(b *testing.B) { s.search(b, false) })
+			b.Run("warm", func(b *testing.B) { s.search(b, true, nil) })
+			b.Run("edge", func(b *testing.B) { s.search(b, true, nil) })
+			b.Run("cold", func(b *testing.B) { s.search(b, true, bytes.Repeat([]byte{1}, 3<<20)) })
+			b.Run("phone", func(b *testing.B) { s.search(b, false, nil) })
 			b.Run("apply", s.apply)
+			if *guardFlag {
+				s.config.Disk.(host.Dir).Guard()
+				b.Run("guarded", func(b *testing.B) { s.search(b, true, nil) })
+			}
 		})
 	}
 }
 
-// search looks up labels that have moved, from heads up to a day old.
-func (s *benchStore) search(b *testing.B, holdsTops bool) {
+// search looks up labels that have moved, from heads up to a day old. After each packet of searches it reads some other
+// memory, untimed, as a server's other work would.
+func (s *benchStore) search(b *testing.B, holdsTops bool, other []byte) {
 	var (
 		prover kt.Prover
 		r      Reader
@@ -260,6 +271,11 @@ func (s *benchStore) search(b *testing.B, holdsTops bool) {
 		}
 		if i == 0 {
 			began = processorTime()
+		}
+		if other != nil && i%4 == 0 {
+			began -= processorTime()
+			bytes.IndexByte(other, 0)
+			began += processorTime()
 		}
 		label, size := name(s.popular()), source.Head.Size
 		must(0, r.Open(s.Store, new(epoch.PlacementKey).Hash(label), size))
