@@ -31,7 +31,7 @@ const (
 
 var shardsFlag = flag.Int("shards", 512, "how many of a full-size store's 4096 shards the benchmarks fill, a multiple of 16")
 
-var partitionBits = flag.Int("partition-bits", 8, "12 spreads the filled shards over about as many partitions as a whole store has")
+var partitionBits = flag.Int("partition-bits", 8, "more spread the filled shards over more partitions, as a whole store has")
 
 var guardFlag = flag.Bool("guard", false, "ends BenchmarkFullSize with searches on a guarded disk, which then stays guarded")
 

@@ -195,21 +195,18 @@ func (r *Reader) readBatch(some []descent, read func([]descent)) (err error) {
 		clear(r.spots)
 	}()
 	r.spots = r.spots[:0]
+	r.lines.touchShards(r.tree, some)
 	for i := range some {
 		d := &some[i]
 		if _, d.root, d.hold, err = r.tree.acquire(r.tree.config.Bits.OfKey(d.key)); err != nil {
 			return err
 		}
-		at := spot{shard: d.root.find(nodeOf(d.key, deepestPage)).shard, key: d.key, slot: r.tree.trails.slotOf(d.key)}
+		at := spot{shard: d.root.find(nodeOf(d.key, deepestPage)).shard, key: d.key, descent: d, slot: r.tree.trails.slotOf(d.key)}
 		at.page, at.bucket = at.shard.place(d.key)
 		if len(d.entries) > 0 {
 			at.earliest = d.entries[0]
 		}
-		for k, known := range d.known {
-			if at.siblings = max(at.siblings, min(at.shard.levels, at.shard.pageDepth()-known)); kt.Size(d.entries[k]) < at.shard.entries.size() {
-				at.stored = at.siblings
-			}
-		}
+		at.siblings = d.siblingsBelow(at.shard, MaxSize)
 		r.spots = append(r.spots, at)
 	}
 	if err := r.lines.touchBuckets(r.spots, r); err != nil {
@@ -217,6 +214,16 @@ func (r *Reader) readBatch(some []descent, read func([]descent)) (err error) {
 	}
 	read(some)
 	return nil
+}
+
+// siblingsBelow returns how many of a shard's siblings, from the page's upwards, are read at the entries that a log of some size has.
+func (d *descent) siblingsBelow(s *shard, size kt.Size) (count int) {
+	for k, known := range d.known {
+		if kt.Size(d.entries[k]) < size {
+			count = max(count, min(s.levels, s.pageDepth()-known))
+		}
+	}
+	return count
 }
 
 func (r *Reader) descend(some []descent) {

@@ -15,7 +15,7 @@ const (
 	// usualHead is the length of a page's head in which few buckets have changed on the frontier.
 	usualHead = countsSize + 12*valueSize
 	// longestChase bounds the fresh leaves of one page that are touched.
-	longestChase = 8
+	longestChase = 32
 )
 
 // lines is memory that is about to be used, by one byte of each line of the processor's cache.
@@ -34,6 +34,11 @@ func (l *lines) want(b []byte) {
 }
 
 func wantStart[T any](l *lines, value *T) { l.bytes = append(l.bytes, (*byte)(unsafe.Pointer(value))) }
+
+// wantAll adds all of a value, but not what it points to.
+func wantAll[T any](l *lines, value *T) {
+	l.want(unsafe.Slice((*byte)(unsafe.Pointer(value)), unsafe.Sizeof(*value)))
+}
 
 // wantStored adds the first bytes of a piece of a mapped file. All of it is fetched if it is not cached.
 func (l *lines) wantStored(piece []byte, first int) {
@@ -107,6 +112,36 @@ func (l *lines) touchPairs(s *shard, nodes []nodeValue) {
 	l.touch()
 }
 
+// touchShards touches what leads to some descents' shards. A server has hundreds of those, and does much else between
+// two searches in one. It takes no hold, since it reads no file.
+func (l *lines) touchShards(t *Tree, some []descent) {
+	var partitions [batch]*partition
+	for i := range some {
+		index := t.config.Bits.OfKey(some[i].key)
+		if !t.config.Range.Contains(index) {
+			l.forget()
+			return
+		}
+		partitions[i] = &t.partitions[index-t.config.Range.First]
+		wantStart(l, &partitions[i].root)
+	}
+	l.touch()
+	for _, p := range partitions[:len(some)] {
+		hold := p.hold.Load()
+		if hold == nil { // the partition is not open
+			l.forget()
+			return
+		}
+		wantStart(l, hold)
+		wantAll(l, p.root.Load())
+	}
+	l.touch()
+	for i, p := range partitions[:len(some)] {
+		wantAll(l, p.root.Load().find(nodeOf(some[i].key, deepestPage)).shard)
+	}
+	l.touch()
+}
+
 // spot is a key's bucket, which is about to be used.
 type spot struct {
 	shard        *shard
@@ -116,6 +151,7 @@ type spot struct {
 
 	// These are unset for a writer.
 	earliest stamp // of the entries that will be read
+	descent  *descent
 	key      *kt.SearchKey
 	slot     *trailSlot
 	state    pageState // as of the touch
@@ -129,7 +165,7 @@ type spot struct {
 // touchBuckets touches the spots' pages, buckets and siblings. Each round finds the addresses for the next.
 // The reader is nil for a writer.
 func (l *lines) touchBuckets(spots []spot, r *Reader) error {
-	for _, round := range [...]func(*lines, *spot){(*lines).wantPlaces, (*lines).wantHead} {
+	for _, round := range [...]func(*lines, *spot){(*lines).wantPlaces, (*lines).wantIndexes, (*lines).wantHead} {
 		for i := range spots {
 			l.locked(round, &spots[i])
 		}
@@ -142,6 +178,7 @@ func (l *lines) touchBuckets(spots []spot, r *Reader) error {
 	for i := range spots {
 		if at := &spots[i]; !at.cached {
 			page := at.shard.splitPage(at.page, at.shard.unfetched(at.page, 1)) // the last round has touched its counts
+			l.want(page.head[min(usualHead, len(page.head)):])
 			l.want(page.bucket(at.bucket))
 		}
 	}
@@ -173,13 +210,37 @@ func (l *lines) wantPlaces(at *spot) {
 	if at.slot != nil {
 		wantStart(l, at.slot)
 	}
+	if at.siblings > 0 && len(s.entries) > 0 {
+		wantStart(l, &s.entries[len(s.entries)-1])
+	}
 	for level := range at.siblings {
 		l.wantOffset(s, (s.pages()+at.page)>>level^1)
 	}
 }
 
+// wantIndexes adds the tables that turn the places into addresses, and that say whether those are cached.
+func (l *lines) wantIndexes(at *spot) {
+	s := at.shard
+	l.bytes = append(l.bytes, host.Residence(s.unfetched(at.page, 1)))
+	if number := s.lastFresh(at.page); number != 0 {
+		wantStart(l, &s.fresh.chunks[(number-1)/freshChunk])
+	}
+	for level := range at.siblings {
+		ordinal := s.ordinal((s.pages()+at.page)>>level ^ 1)
+		if level%groupLevels == 0 {
+			l.bytes = append(l.bytes, host.Residence(s.unfetched(s.pages()+ordinal, 1)))
+		}
+		if s.changed != nil && s.changed[ordinal] != 0 {
+			wantStart(l, s.values.Block(s.changed[ordinal]-1))
+		}
+	}
+}
+
 func (l *lines) wantHead(at *spot) {
 	s := at.shard
+	if at.siblings > 0 {
+		at.stored = at.descent.siblingsBelow(s, s.entries.size())
+	}
 	at.state = s.stateOf(at.page)
 	if at.cached = at.slot != nil && l.wantTrail(at.slot, at.key, at.state); !at.cached {
 		l.wantStored(s.unfetched(at.page, 1), usualHead)
