@@ -125,20 +125,58 @@ func (r *Reader) Find(keys []kt.SearchKey, size kt.Size, visit func(i int, leaf 
 	done := 0
 	return r.eachBatch(func(some []descent) {
 		for i := range some {
-			if at := &r.spots[i]; at.cached && at.slot.find(at.key, &r.found) && kt.Size(r.found.Added) < size {
-				visit(done+i, &r.found)
-				continue
-			}
-			r.page.open(r.spots[i].shard, r.spots[i].page)
-			r.leaves = r.page.appendLeaves(r.leaves[:0], r.spots[i].bucket, stamp(size.Last()))
-			for _, l := range r.leaves {
-				if compareKeys(&l.Key, some[i].key) == 0 {
-					visit(done+i, l)
-				}
+			if l := r.leafAt(&r.spots[i]); l != nil && kt.Size(l.Added) < size {
+				visit(done+i, l)
 			}
 		}
 		done += len(some)
 	})
+}
+
+// leafAt returns the leaf of a spot's key, or nil. It leaves the page's head unverified, since a wrong count there
+// leads to a bucket whose checksum fails.
+func (r *Reader) leafAt(at *spot) *stamped.Leaf {
+	if at.cached && at.slot.find(at.key, &r.found) {
+		return &r.found
+	}
+	for l := range at.freshLeaves {
+		if compareKeys(&l.Key, at.key) == 0 {
+			return &l.Leaf
+		}
+	}
+	page := at.storedPage()
+	stored := page.leaves(at.bucket)
+	for i := range stored {
+		if compareKeys(&stored[i].Key, at.key) == 0 {
+			return &stored[i]
+		}
+	}
+	return nil
+}
+
+// storedPage returns a reader's page, unverified. Unless its trail was cached, its head and its bucket have just been touched.
+func (at *spot) storedPage() storedPage {
+	if at.cached {
+		return at.shard.splitPage(at.page, at.shard.pieces(at.page, 1))
+	}
+	return at.shard.splitPage(at.page, at.shard.unfetched(at.page, 1))
+}
+
+// freshLeaves yields those that the page had at the touch, from the last.
+func (at *spot) freshLeaves(yield func(*freshLeaf) bool) {
+	for number := at.state.fresh; number != 0; {
+		l := at.fresh.at(number)
+		if number = int(l.previous); !yield(l) {
+			return
+		}
+	}
+}
+
+// openSpot is open for a reader of one bucket. It takes no lock.
+func (p *page) openSpot(at *spot) {
+	p.storedPage, p.fresh = at.storedPage(), slices.AppendSeq(p.fresh[:0], at.freshLeaves)
+	p.head = checked.Open(p.head, p.tag)
+	slices.Reverse(p.fresh)
 }
 
 func (r *Reader) start() { r.entries, r.known, r.descents = r.entries[:0], r.known[:0], r.descents[:0] }
@@ -237,7 +275,7 @@ func (r *Reader) descend(some []descent) {
 		d.readAbovePage(at)
 		if recalled, wanted := at.slot.recall(&r.trails[i], d.key, at.state); !recalled {
 			// A page that a later epoch has reached would give a trail that lacks some of its state's leaves.
-			if r.page.open(at.shard, at.page); wanted && r.page.endsBy(r.view.entries[len(r.view.entries)-1]) {
+			if r.page.openSpot(at); wanted && r.page.endsBy(r.view.entries[len(r.view.entries)-1]) {
 				r.plan.Entries, at.keep = r.view.entries, true
 			} else {
 				r.plan.Entries = d.entries

@@ -241,10 +241,9 @@ func (l *lines) wantHead(at *spot) {
 	if at.siblings > 0 {
 		at.stored = at.descent.siblingsBelow(s, s.entries.size())
 	}
-	at.state = s.stateOf(at.page)
+	at.state, at.fresh = s.stateOf(at.page), s.fresh
 	if at.cached = at.slot != nil && l.wantTrail(at.slot, at.key, at.state); !at.cached {
 		l.wantStored(s.unfetched(at.page, 1), usualHead)
-		at.fresh = s.fresh
 		l.wantFresh(at, at.state.fresh)
 	}
 	for level := range at.siblings {
