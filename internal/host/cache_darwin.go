@@ -29,10 +29,11 @@ func (*osFile) inMemory() bool { return false }
 // Every page counts as cached on this system.
 func survey(_, _ uintptr) (lost bool) { return false }
 
-func populate([]byte)   {}
-func awaitPages([]byte) {}
-func follow([]byte)     {}
-func unfollow([]byte)   {}
+func populate([]byte)      {}
+func populateEach([]*byte) {}
+func awaitPages([]byte)    {}
+func follow([]byte)        {}
+func unfollow([]byte)      {}
 
 // ReadThrough is Prefetch on this system.
 func ReadThrough(mapped []byte) { Prefetch(mapped) }

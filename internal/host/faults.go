@@ -49,13 +49,7 @@ func Touch(bytes []*byte) {
 		return
 	}
 	if guarding.Load() {
-		var last uintptr
-		for _, b := range bytes {
-			if page, _ := pagesOf(unsafe.Slice(b, 1)); page != last && isGuarded(page) {
-				populate(unsafe.Slice(b, 1))
-				last = page
-			}
-		}
+		populateGuarded(bytes)
 	}
 	if load(bytes); isShort() {
 		for i := rand.N(bytesPerSample); i < len(bytes); i += bytesPerSample {

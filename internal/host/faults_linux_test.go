@@ -56,6 +56,30 @@ func TestAWaitForADiskHoldsNoProcessorAndStopsNoCollection(t *testing.T) {
 	runtime.GC()
 }
 
+func TestEveryGuardedPageOfALongBatchIsAwaitedInASystemCall(t *testing.T) {
+	_, view := mapFile(t, 2*pagesPerCall)
+	defer guarding.Store(guarding.Swap(true))
+	guarded.setAll(view, true)
+	defer guarded.setAll(view, false)
+	before := Blocked()
+	places := []int{0, 1, pagesPerCall - 1, pagesPerCall, 2*pagesPerCall - 1}
+	for _, place := range places {
+		hung, bytes := hungPage(t), make([]*byte, 2*pagesPerCall)
+		guarded.setAll(hung, true)
+		for i := range bytes {
+			bytes[i] = &view[i*pageSize]
+		}
+		bytes[place] = &hung[0]
+		go populateGuarded(bytes)
+	}
+	for deadline := time.Now().Add(time.Minute); Blocked() < before+int64(len(places)); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("a page was passed over")
+		}
+	}
+	runtime.GC()
+}
+
 // mapFile returns a file of some pages, all of which are cached, and its view.
 func mapFile(t testing.TB, pages int) (File, []byte) {
 	file, err := Dir(t.TempDir()).Create("file")
@@ -235,17 +259,17 @@ func TestASurveyTellsWhetherAPageWasEvicted(t *testing.T) {
 func BenchmarkCachedPiece(b *testing.B) {
 	const pages = 1 << 10
 	file, view := mapFile(b, pages+1)
-	copied := make([]byte, pageSize*3/2)
+	buffer := make([]byte, pageSize*3/2)
 	for _, way := range []struct {
 		name string
 		use  func(offset int)
 	}{
-		{"Cached", func(offset int) { Cached(view[offset:][:len(copied)]) }},
-		{"Resident", func(offset int) { Resident(view[offset:][:len(copied)]) }},
-		{"mincore", func(offset int) { survey(pagesOf(view[offset:][:len(copied)])) }},
-		{"willneed", func(offset int) { _ = unix.Madvise(view[offset:][:len(copied)], unix.MADV_WILLNEED) }},
-		{"populate", func(offset int) { _ = unix.Madvise(view[offset:][:len(copied)], unix.MADV_POPULATE_READ) }},
-		{"pread", func(offset int) { _, _ = file.ReadAt(copied, int64(offset)) }},
+		{"Cached", func(offset int) { Cached(view[offset:][:len(buffer)]) }},
+		{"Resident", func(offset int) { Resident(view[offset:][:len(buffer)]) }},
+		{"mincore", func(offset int) { survey(pagesOf(view[offset:][:len(buffer)])) }},
+		{"willneed", func(offset int) { _ = unix.Madvise(view[offset:][:len(buffer)], unix.MADV_WILLNEED) }},
+		{"populate", func(offset int) { _ = unix.Madvise(view[offset:][:len(buffer)], unix.MADV_POPULATE_READ) }},
+		{"pread", func(offset int) { _, _ = file.ReadAt(buffer, int64(offset)) }},
 	} {
 		b.Run(way.name, func(b *testing.B) {
 			for i := 0; b.Loop(); i++ {

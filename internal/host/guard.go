@@ -4,6 +4,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"unsafe"
 )
 
 var (
@@ -64,6 +65,28 @@ func forgetView(view []byte) {
 		guarded.setAll(view, false)
 	}
 	delete(devices.views, addressOf(view))
+}
+
+// pagesPerCall is the most that populateGuarded gives the system at once.
+const pagesPerCall = 64
+
+// populateGuarded returns once the guarded pages of some bytes are in memory.
+func populateGuarded(bytes []*byte) {
+	var (
+		last  uintptr
+		pages = make([]*byte, 0, pagesPerCall)
+	)
+	for _, b := range bytes {
+		if page, _ := pagesOf(unsafe.Slice(b, 1)); page != last && isGuarded(page) {
+			if last, pages = page, append(pages, b); len(pages) == pagesPerCall {
+				populateEach(pages)
+				pages = pages[:0]
+			}
+		}
+	}
+	if len(pages) > 0 {
+		populateEach(pages)
+	}
 }
 
 func isGuarded(page uintptr) bool { return guarding.Load() && guarded.has(page) }

@@ -91,6 +91,28 @@ func populate(mapped []byte) {
 	_, _, _ = unix.Syscall(unix.SYS_MADVISE, first<<pageShift, (end-first)<<pageShift, unix.MADV_POPULATE_READ)
 }
 
+var (
+	processID = uintptr(unix.Getpid())
+	copied    [pagesPerCall]byte // nobody reads it
+)
+
+// populateEach is populate for the pages of up to pagesPerCall bytes, in one system call. The system copies the bytes
+// within the process, and waits for the disk as it does. It stops at one that cannot be read.
+func populateEach(bytes []*byte) {
+	var from [pagesPerCall]unix.Iovec
+	for i, b := range bytes {
+		from[i] = unix.Iovec{Base: b, Len: 1}
+	}
+	to := unix.Iovec{Base: &copied[0], Len: pagesPerCall}
+	done, _, errno := unix.Syscall6(unix.SYS_PROCESS_VM_WRITEV, processID, uintptr(unsafe.Pointer(&from)), uintptr(len(bytes)), uintptr(unsafe.Pointer(&to)), 1, 0)
+	if errno != 0 {
+		done = 0
+	}
+	for _, b := range bytes[done:] {
+		populate(unsafe.Slice(b, 1))
+	}
+}
+
 // awaitPages is populate for pages that are known to be missing. It hands the caller's processor to another task at once,
 // whereas the runtime may take 10 ms to notice an ordinary system call's wait.
 func awaitPages(mapped []byte) {
