@@ -231,7 +231,7 @@ func BenchmarkFullSize(b *testing.B) {
 			s := newBenchStore(b, l)
 			b.Run("warm", func(b *testing.B) { s.search(b, true, nil) })
 			b.Run("edge", func(b *testing.B) { s.search(b, true, nil) })
-			b.Run("cold", func(b *testing.B) { s.search(b, true, bytes.Repeat([]byte{1}, 3<<20)) })
+			b.Run("cold", func(b *testing.B) { s.search(b, true, bytes.Repeat([]byte{1}, 16<<20)) })
 			b.Run("phone", func(b *testing.B) { s.search(b, false, nil) })
 			b.Run("apply", s.apply)
 			if *guardFlag {
@@ -272,7 +272,7 @@ func (s *benchStore) search(b *testing.B, holdsTops bool, other []byte) {
 		if i == 0 {
 			began = processorTime()
 		}
-		if other != nil && i%4 == 0 {
+		if other != nil && i%8 == 0 {
 			began -= processorTime()
 			bytes.IndexByte(other, 0)
 			began += processorTime()

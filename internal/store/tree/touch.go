@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"slices"
 	"unsafe"
 
 	"keyferry.example/keyferry/internal/host"
@@ -165,7 +166,11 @@ type spot struct {
 // touchBuckets touches the spots' pages, buckets and siblings. Each round finds the addresses for the next.
 // The reader is nil for a writer.
 func (l *lines) touchBuckets(spots []spot, r *Reader) error {
-	for _, round := range [...]func(*lines, *spot){(*lines).wantPlaces, (*lines).wantIndexes, (*lines).wantHead} {
+	rounds := []func(*lines, *spot){(*lines).wantPlaces, (*lines).wantIndexes, (*lines).wantHead}
+	if r == nil { // a writer stays in one shard, whose indexes are then at hand
+		rounds = slices.Delete(rounds, 1, 2)
+	}
+	for _, round := range rounds {
 		for i := range spots {
 			l.locked(round, &spots[i])
 		}
