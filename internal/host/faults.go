@@ -10,7 +10,7 @@ import (
 
 // The Go runtime knows nothing of a thread that waits in a page fault. The thread keeps its processor, and the next
 // garbage collection stops all other tasks until the disk answers. So no part of a mapped file is read before Resident or
-// Touch has seen it. They wait for a missing page in a system call, which the runtime does not wait for. A page that
+// AllResident has seen it. They wait for a missing page in a system call, which the runtime does not wait for. A page that
 // counts as cached costs no call, unless its disk is guarded. See journal/a-disks-wait-holds-no-processor.md.
 
 // Resident returns part of a mapped file that is about to be read, once that is in memory.
@@ -40,30 +40,30 @@ var pageWaits atomic.Int64
 // PageWaits returns how many tasks wait in Resident for pages that are known to be missing. Unlike Blocked, it costs one load.
 func PageWaits() int64 { return pageWaits.Load() }
 
-// Touch reads some bytes, so that the processor's cache has them. Those in mapped files are expected to be Cached.
-func Touch(bytes []*byte) {
-	if fetch := standIn.Load(); fetch != nil {
-		for _, b := range bytes {
-			(*fetch)(unsafe.Slice(b, 1))
+// AllResident is Resident for some pieces that were Cached just now. On a guarded disk they share their system calls.
+func AllResident(pieces [][]byte) {
+	switch fetch := standIn.Load(); {
+	case fetch != nil:
+		for _, piece := range pieces {
+			(*fetch)(piece)
 		}
 		return
+	case guarding.Load():
+		populateGuarded(pieces)
 	}
-	if guarding.Load() {
-		populateGuarded(bytes)
-	}
-	if load(bytes); isShort() {
-		for i := rand.N(bytesPerSample); i < len(bytes); i += bytesPerSample {
-			if page, _ := pagesOf(unsafe.Slice(bytes[i], 1)); onDisk.has(page) { // many are in the heap
-				populate(unsafe.Slice(bytes[i], 1))
+	if isShort() {
+		for i := rand.N(piecesPerSample); i < len(pieces); i += piecesPerSample {
+			if first, _ := pagesOf(pieces[i]); onDisk.has(first) {
+				populate(pieces[i])
 			}
 		}
 	}
 }
 
-// load makes nothing of what it reads, so it may race with a writer.
+// Touch reads some bytes, so that the processor's cache has them. It makes nothing of them, so it may race with a writer.
 //
 //go:norace
-func load(bytes []*byte) {
+func Touch(bytes []*byte) {
 	var sum byte
 	for _, b := range bytes {
 		sum += *b
@@ -82,7 +82,7 @@ func addressOf(b []byte) uintptr { return uintptr(unsafe.Pointer(unsafe.SliceDat
 
 var standIn atomic.Pointer[func([]byte)]
 
-// StandInForDisk lets a test replace the disk. Until undo is called, Resident and Touch call fetch and read nothing themselves.
+// StandInForDisk lets a test replace the disk. Until undo is called, Resident and AllResident call fetch in its place.
 func StandInForDisk(fetch func([]byte)) (undo func()) {
 	standIn.Store(&fetch)
 	return func() { standIn.Store(nil) }

@@ -3,9 +3,11 @@ package host
 import (
 	"encoding/binary"
 	"errors"
+	"math/rand/v2"
 	"os"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"testing"
 	"time"
 	"unsafe"
@@ -48,7 +50,7 @@ func TestAWaitForADiskHoldsNoProcessorAndStopsNoCollection(t *testing.T) {
 	for range tasks {
 		go Resident(known)
 		go Resident(unforeseen)
-		go Touch([]*byte{&unforeseen[0]})
+		go AllResident([][]byte{unforeseen})
 	}
 	for Blocked() < before+int64(3*tasks) || PageWaits() < int64(tasks) {
 		time.Sleep(time.Millisecond)
@@ -64,13 +66,10 @@ func TestEveryGuardedPageOfALongBatchIsAwaitedInASystemCall(t *testing.T) {
 	before := Blocked()
 	places := []int{0, 1, pagesPerCall - 1, pagesPerCall, 2*pagesPerCall - 1}
 	for _, place := range places {
-		hung, bytes := hungPage(t), make([]*byte, 2*pagesPerCall)
+		hung, pieces := hungPage(t), slices.Collect(slices.Chunk(view, pageSize))
 		guarded.setAll(hung, true)
-		for i := range bytes {
-			bytes[i] = &view[i*pageSize]
-		}
-		bytes[place] = &hung[0]
-		go populateGuarded(bytes)
+		pieces[place] = hung
+		go AllResident(pieces)
 	}
 	for deadline := time.Now().Add(time.Minute); Blocked() < before+int64(len(places)); time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
@@ -78,6 +77,54 @@ func TestEveryGuardedPageOfALongBatchIsAwaitedInASystemCall(t *testing.T) {
 		}
 	}
 	runtime.GC()
+}
+
+// A wait for a page maps it, which /proc/self/pagemap shows.
+func TestExactlyTheGuardedPiecesPagesAreAwaited(t *testing.T) {
+	const pages = 3 * pagesPerCall
+	defer guarding.Store(guarding.Swap(true))
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 20 {
+		view, err := unix.Mmap(-1, 0, pages*pageSize, unix.PROT_READ, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS) // whose faults map no neighbours
+		if err != nil {
+			t.Fatal(err)
+		}
+		unix.Madvise(view, unix.MADV_NOHUGEPAGE)
+		guarded.setAll(view, true)
+		var pieces [][]byte
+		var wanted [pages]bool
+		for range random.IntN(pagesPerCall) {
+			from := random.IntN(len(view))
+			to := min(from+random.IntN(3*pageSize), len(view))
+			pieces = append(pieces, view[from:to])
+			for at := from; at < to; at++ {
+				wanted[at/pageSize] = true
+			}
+		}
+		AllResident(pieces)
+		for page := range wanted {
+			if isMapped(t, view[page*pageSize:]) != wanted[page] {
+				t.Errorf("page %d should be mapped: %v", page, wanted[page])
+			}
+		}
+		guarded.setAll(view, false)
+		unix.Munmap(view)
+	}
+}
+
+// isMapped reports whether the process's page table has the first page of some bytes.
+func isMapped(t *testing.T, b []byte) bool {
+	pagemap, err := os.Open("/proc/self/pagemap")
+	if err != nil {
+		t.Skip("this needs a page map")
+	}
+	defer pagemap.Close()
+	var entry [8]byte
+	page, _ := pagesOf(b)
+	if _, err := pagemap.ReadAt(entry[:], int64(8*page)); err != nil {
+		t.Fatal(err)
+	}
+	return binary.NativeEndian.Uint64(entry[:])>>63 == 1
 }
 
 // mapFile returns a file of some pages, all of which are cached, and its view.
@@ -204,11 +251,9 @@ func TestOnlyManyReadsOfTheDiskCountAsMissing(t *testing.T) {
 
 // Telling the system of a read maps its page, which /proc/self/pagemap shows.
 func TestTheSystemIsToldOfReadsOnlyInAShortageAndOnlyOnADisk(t *testing.T) {
-	pagemap, err := os.Open("/proc/self/pagemap")
-	if err != nil || Dir(os.TempDir()).InMemory() || !Dir("/dev/shm").InMemory() {
-		t.Skip("this needs a page map, a disk and a tmpfs")
+	if Dir(os.TempDir()).InMemory() || !Dir("/dev/shm").InMemory() {
+		t.Skip("this needs a disk and a tmpfs")
 	}
-	defer pagemap.Close()
 	for _, c := range []struct {
 		folder       string
 		missing      int32
@@ -222,10 +267,8 @@ func TestTheSystemIsToldOfReadsOnlyInAShortageAndOnlyOnADisk(t *testing.T) {
 				missing.Store(c.missing)
 				Resident(view)
 			}
-			var entry [8]byte
-			page, _ := pagesOf(view)
-			if _, err := pagemap.ReadAt(entry[:], int64(8*page)); err != nil || (binary.NativeEndian.Uint64(entry[:])>>63 == 1) != c.wantsTelling {
-				t.Errorf("%+v: the page's entry is %x: %v", c, entry, err)
+			if isMapped(t, view) != c.wantsTelling {
+				t.Errorf("%+v: the page table says otherwise", c)
 			}
 		})
 	}
@@ -238,7 +281,7 @@ func TestTheSystemIsNotToldOfReadsOfOtherMemory(t *testing.T) {
 		evicting.Store(true)
 		missing.Store(missingRounds)
 		done := make(chan struct{})
-		go func() { Resident(page); close(done) }()
+		go func() { Resident(page); AllResident([][]byte{page}); close(done) }()
 		select {
 		case <-done:
 		case <-time.After(time.Minute):

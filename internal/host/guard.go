@@ -4,7 +4,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
-	"unsafe"
 )
 
 var (
@@ -70,22 +69,27 @@ func forgetView(view []byte) {
 // pagesPerCall is the most that populateGuarded gives the system at once.
 const pagesPerCall = 64
 
-// populateGuarded returns once the guarded pages of some bytes are in memory.
-func populateGuarded(bytes []*byte) {
+// populateGuarded returns once those of some pieces that are guarded are in memory.
+func populateGuarded(pieces [][]byte) {
 	var (
 		last  uintptr
-		pages = make([]*byte, 0, pagesPerCall)
+		bytes = make([]*byte, 0, pagesPerCall)
 	)
-	for _, b := range bytes {
-		if page, _ := pagesOf(unsafe.Slice(b, 1)); page != last && isGuarded(page) {
-			if last, pages = page, append(pages, b); len(pages) == pagesPerCall {
-				populateEach(pages)
-				pages = pages[:0]
+	for _, piece := range pieces {
+		first, end := pagesOf(piece)
+		for page := first; page < end && isGuarded(page); page++ {
+			if page == last {
+				continue
+			}
+			last, bytes = page, append(bytes, &piece[min(int(page-first)*pageSize, len(piece)-1)])
+			if len(bytes) == pagesPerCall {
+				populateEach(bytes)
+				bytes = bytes[:0]
 			}
 		}
 	}
-	if len(pages) > 0 {
-		populateEach(pages)
+	if len(bytes) > 0 {
+		populateEach(bytes)
 	}
 }
 

@@ -118,5 +118,5 @@ func isShort() bool { return evicting.Load() && Missing() }
 var onDisk pageSet
 
 // Linux counts no read through a view as use, so it would evict the busiest pages as soon as any others.
-// While the cache is short, it is therefore told of one piece in piecesPerSample, and of one touched byte in bytesPerSample.
-const piecesPerSample, bytesPerSample = 16, 256
+// While the cache is short, it is therefore told of one piece in piecesPerSample.
+const piecesPerSample = 16

@@ -22,7 +22,8 @@ const (
 // lines is memory that is about to be used, by one byte of each line of the processor's cache.
 type lines struct {
 	bytes   []*byte
-	missing [][]byte // pieces that must first come from the disk
+	cached  [][]byte // the pieces of files that some of those are in
+	missing [][]byte // likewise, but they must first come from the disk
 }
 
 func (l *lines) want(b []byte) {
@@ -43,7 +44,9 @@ func wantAll[T any](l *lines, value *T) {
 
 // wantStored adds the first bytes of a piece of a mapped file. All of it is fetched if it is not cached.
 func (l *lines) wantStored(piece []byte, first int) {
-	if l.want(piece[:min(len(piece), first)]); !host.Cached(piece) {
+	if l.want(piece[:min(len(piece), first)]); host.Cached(piece) {
+		l.cached = append(l.cached, piece)
+	} else {
 		l.missing = append(l.missing, piece)
 	}
 }
@@ -54,19 +57,24 @@ func (l *lines) fetch(r *Reader) error {
 		return nil
 	}
 	err := r.fetch(l.missing...)
+	l.cached = append(l.cached, l.missing...) // one may be evicted while another is awaited
 	l.missing = l.missing[:0]
 	return err
 }
 
 // touch reads the lines, and forgets them. It needs no lock, since it makes nothing of what it reads.
 func (l *lines) touch() {
+	if len(l.cached) > 0 {
+		host.AllResident(l.cached)
+	}
 	host.Touch(l.bytes)
 	l.forget()
 }
 
 func (l *lines) forget() {
 	clear(l.bytes)
-	l.bytes = l.bytes[:0]
+	clear(l.cached)
+	l.bytes, l.cached = l.bytes[:0], l.cached[:0]
 }
 
 // wantOffset adds what says where a node's series is. The caller holds the shard's lock, or is its writer.
