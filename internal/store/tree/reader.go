@@ -239,12 +239,16 @@ func (r *Reader) readBatch(some []descent, read func([]descent)) (err error) {
 		if _, d.root, d.hold, err = r.tree.acquire(r.tree.config.Bits.OfKey(d.key)); err != nil {
 			return err
 		}
-		at := spot{shard: d.root.find(nodeOf(d.key, deepestPage)).shard, key: d.key, descent: d, slot: r.tree.trails.slotOf(d.key)}
+		at := spot{shard: d.root.find(nodeOf(d.key, deepestPage)).shard, key: d.key, slot: r.tree.trails.slotOf(d.key)}
 		at.page, at.bucket = at.shard.place(d.key)
 		if len(d.entries) > 0 {
 			at.earliest = d.entries[0]
 		}
-		at.siblings = d.siblingsBelow(at.shard, MaxSize)
+		for k, known := range d.known {
+			if at.siblings = max(at.siblings, min(at.shard.levels, at.shard.pageDepth()-known)); kt.Size(d.entries[k]) < at.shard.entries.size() {
+				at.stored = at.siblings
+			}
+		}
 		r.spots = append(r.spots, at)
 	}
 	if err := r.lines.touchBuckets(r.spots, r); err != nil {
@@ -252,16 +256,6 @@ func (r *Reader) readBatch(some []descent, read func([]descent)) (err error) {
 	}
 	read(some)
 	return nil
-}
-
-// siblingsBelow returns how many of a shard's siblings, from the page's upwards, are read at the entries that a log of some size has.
-func (d *descent) siblingsBelow(s *shard, size kt.Size) (count int) {
-	for k, known := range d.known {
-		if kt.Size(d.entries[k]) < size {
-			count = max(count, min(s.levels, s.pageDepth()-known))
-		}
-	}
-	return count
 }
 
 func (r *Reader) descend(some []descent) {

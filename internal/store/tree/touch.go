@@ -35,12 +35,9 @@ func (l *lines) want(b []byte) {
 	}
 }
 
-func wantStart[T any](l *lines, value *T) { l.bytes = append(l.bytes, (*byte)(unsafe.Pointer(value))) }
+func wantStart[T any](l *lines, value *T) { l.bytes = append(l.bytes, startOf(value)) }
 
-// wantAll adds all of a value, but not what it points to.
-func wantAll[T any](l *lines, value *T) {
-	l.want(unsafe.Slice((*byte)(unsafe.Pointer(value)), unsafe.Sizeof(*value)))
-}
+func startOf[T any](value *T) *byte { return (*byte)(unsafe.Pointer(value)) }
 
 // wantStored adds the first bytes of a piece of a mapped file. All of it is fetched if it is not cached.
 func (l *lines) wantStored(piece []byte, first int) {
@@ -122,31 +119,21 @@ func (l *lines) touchPairs(s *shard, nodes []nodeValue) {
 }
 
 // touchShards touches what leads to some descents' shards. A server has hundreds of those, and does much else between
-// two searches in one. It takes no hold, since it reads no file.
+// two searches in one. The loop is short and takes no lock, so its own reads overlap too. It needs no hold, since it reads no file.
 func (l *lines) touchShards(t *Tree, some []descent) {
-	var partitions [batch]*partition
 	for i := range some {
 		index := t.config.Bits.OfKey(some[i].key)
 		if !t.config.Range.Contains(index) {
-			l.forget()
-			return
+			continue
 		}
-		partitions[i] = &t.partitions[index-t.config.Range.First]
-		wantStart(l, &partitions[i].root)
-	}
-	l.touch()
-	for _, p := range partitions[:len(some)] {
-		hold := p.hold.Load()
-		if hold == nil { // the partition is not open
-			l.forget()
-			return
+		p := &t.partitions[index-t.config.Range.First]
+		if hold := p.hold.Load(); hold != nil { // or the partition is not open
+			s := p.root.Load().find(nodeOf(some[i].key, deepestPage)).shard
+			l.bytes = append(l.bytes, startOf(hold), startOf(&s.offsets), startOf(&s.fresh), startOf(&s.changed), startOf(&s.values))
+			if len(s.entries) > 0 {
+				wantStart(l, &s.entries[len(s.entries)-1])
+			}
 		}
-		wantStart(l, hold)
-		wantAll(l, p.root.Load())
-	}
-	l.touch()
-	for i, p := range partitions[:len(some)] {
-		wantAll(l, p.root.Load().find(nodeOf(some[i].key, deepestPage)).shard)
 	}
 	l.touch()
 }
@@ -160,7 +147,6 @@ type spot struct {
 
 	// These are unset for a writer.
 	earliest stamp // of the entries that will be read
-	descent  *descent
 	key      *kt.SearchKey
 	slot     *trailSlot
 	state    pageState // as of the touch
@@ -223,9 +209,6 @@ func (l *lines) wantPlaces(at *spot) {
 	if at.slot != nil {
 		wantStart(l, at.slot)
 	}
-	if at.siblings > 0 && len(s.entries) > 0 {
-		wantStart(l, &s.entries[len(s.entries)-1])
-	}
 	for level := range at.siblings {
 		l.wantOffset(s, (s.pages()+at.page)>>level^1)
 	}
@@ -251,9 +234,6 @@ func (l *lines) wantIndexes(at *spot) {
 
 func (l *lines) wantHead(at *spot) {
 	s := at.shard
-	if at.siblings > 0 {
-		at.stored = at.descent.siblingsBelow(s, s.entries.size())
-	}
 	at.state, at.fresh = s.stateOf(at.page), s.fresh
 	if at.cached = at.slot != nil && l.wantTrail(at.slot, at.key, at.state); !at.cached {
 		l.wantStored(s.unfetched(at.page, 1), usualHead)
