@@ -174,8 +174,11 @@ func (at *spot) freshLeaves(yield func(*freshLeaf) bool) {
 
 // openSpot is open for a reader of one bucket. It takes no lock.
 func (p *page) openSpot(at *spot) {
-	p.storedPage, p.fresh = at.storedPage(), slices.AppendSeq(p.fresh[:0], at.freshLeaves)
+	p.storedPage, p.fresh = at.storedPage(), p.fresh[:0]
 	p.head = checked.Open(p.head, p.tag)
+	for l := range at.freshLeaves {
+		p.fresh = append(p.fresh, l)
+	}
 	slices.Reverse(p.fresh)
 }
 
