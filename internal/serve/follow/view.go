@@ -77,8 +77,11 @@ const mostPrevious = 2
 // has reached only that, or if v is so new that a proof at it might have to wait for a peer.
 // A client with no head yet may have just learnt of an update elsewhere, so it gets v unless the top is slow to reach that.
 func (f *Follower) Settled(v *View, size kt.Size) *View {
+	if whole := v.Held().Len() == len(v.Head.States); whole {
+		return v // without the clock, which is a system call
+	}
 	wanted, age := v.Size(), f.env.Host.Uptime()-v.since
-	if whole := v.Held().Len() == len(v.Head.States); whole || size == 0 && age < cell.TopPatience {
+	if size == 0 && age < cell.TopPatience {
 		return v
 	}
 	if size > 0 && age < spread {
