@@ -10,7 +10,7 @@ const (
 	// longestAdvice is the most that a server advises between a connection's packets.
 	longestAdvice = 10 * time.Millisecond
 	// A server advises no space until its cores are idleShare busy, and the most from busyShare on.
-	idleShare, busyShare = 0.1, 0.4
+	idleShare, busyShare = 0.05, 0.35
 	// It advises less in proportion while it has fewer than crowd steady connections for each core.
 	crowd = 2
 	// A connection is steady if its packets are no further apart than steadyGap. One with fewer counts as a fraction.

@@ -15,7 +15,7 @@ func TestOnlyABusyServerWithManyCallersAdvisesASpace(t *testing.T) {
 		busy        float64
 		want        time.Duration
 	}{
-		{32, 10 * ms, 0.6, 10 * ms}, {32, ms, 0.6, 10 * ms}, {32, 5 * ms, 0.25, 5 * ms}, {32, ms, 0.05, 0},
+		{32, 10 * ms, 0.6, 10 * ms}, {32, ms, 0.6, 10 * ms}, {32, 5 * ms, 0.2, 5 * ms}, {32, ms, 0.05, 0},
 		{8, 5 * ms, 0.9, 5 * ms}, {1, ms, 0.9, ms}, {32, time.Second, 0.9, 0},
 	} {
 		var now, used, space time.Duration
