@@ -9,7 +9,7 @@ import (
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
-// stallErasures gives each of some new labels one attempt at an erasure, which stalls at a write.
+// stallErasures gives each of some new labels one attempt at an erasure, which stalls at a write, or before it repeats one whose reply was lost.
 // The owner saves meanwhile, once she has seen its mark or it has been withdrawn. The returned check requires her value.
 func (c *cluster) stallErasures(folder *deploy.Folder, count int) (check func()) {
 	saved := map[string]bool{}
@@ -41,7 +41,8 @@ func (c *cluster) currentValue(label string) (value string) {
 
 func (c *cluster) stallOneErasure(folder *deploy.Folder, label string) (saved bool) {
 	o, at, stalled := c.operator, pick(c, []string{"old-", "new-"}), false
-	if c.Chance(0.3) {
+	repeats := c.Chance(0.3)
+	if repeats || c.Chance(0.3) {
 		o.Net = ofLastRelease(o.Net)
 	}
 	stall := func() {
@@ -51,12 +52,17 @@ func (c *cluster) stallOneErasure(folder *deploy.Folder, label string) (saved bo
 			c.must(erasureLog.Withdraw(ctx, erasureLog.List([]byte(label))[0].ID))
 		}
 		c.Sleep(c.Between(0, 10*time.Second))
+		if repeats {
+			c.persist(func() error { return c.overwrite(label, "between") })
+		}
 		c.persist(func() error { return c.overwrite(label, "later") })
 		c.Sleep(c.Between(0, 40*time.Second))
 	}
 	o.Net = watched{o.Net, func(node string, puts *protocol.Puts) error {
-		if !stalled && len(puts.Items) > 0 && strings.HasPrefix(node, at) {
-			stalled = true
+		if !stalled && len(puts.Items) > 0 && strings.HasPrefix(node, at) && (!repeats || puts.Intent == protocol.EraseAgain) {
+			if stalled = true; repeats {
+				_, _ = protocol.Put.Call(ctx, c.operator.Net, node, puts, time.Minute) // the command hears of neither outcome
+			}
 			stall()
 			saved = true
 		}
