@@ -27,3 +27,7 @@ The note is made before the write is sent, so it also holds if every reply from 
 
 **Tests.** `TestAnErasureKeepsALaterValueThoughItsMarkIsGone` has five orders against both releases' replicas. Before the fix eight lost the value, and two did not report it.
 `TestAnErasureKnowsAMarkThatAnUpgradedReplicaMade` lost it too. The simulation stands in for a replica of 0.7.0 by refusing the intent that it lacks.
+`TestErasureSeeds` now repeats such writes, and 2 of its seeds 0 to 9 fail without the fix.
+
+The reshuffled seed 16 showed a refusal that its check had not foreseen, with or without the fix. An attempt read the record of a failed repeat while that of the first attempt was out of reach.
+It refused and erased nothing, as `judgeRepeat` intends. The check now allows just that case.
