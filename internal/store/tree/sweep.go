@@ -127,7 +127,7 @@ func unclaimed(p *partition) bool    { return !p.sweeping.Load() }
 
 // fullest returns the candidate with the greatest share, which has no shard if nothing can be swept.
 func (t *Tree) fullest(among func(*partition) bool) (best candidate) {
-	v, most := t.view.Load(), 0.0
+	v := t.view.Load()
 	if v.size < v.horizon.size() {
 		return best
 	}
@@ -136,29 +136,12 @@ func (t *Tree) fullest(among func(*partition) bool) (best candidate) {
 			continue
 		}
 		for s := range t.partitions[i].parts {
-			share := s.growth(v.horizon.size(), t.config.shape.smallShard)
-			if share == 0 || t.partitions[i].filling.Load() {
-				continue
-			}
-			held := share * float64(v.horizon.size()-kt.Size(firstFresh(s)))
-			if share > 2 {
-				held = share * float64(MaxSize)
-			}
-			if held > most {
-				best, most = candidate{&t.partitions[i], s, share}, held
+			if share := s.growth(v.horizon.size(), t.config.shape.smallShard); share > best.share && !t.partitions[i].filling.Load() {
+				best = candidate{&t.partitions[i], s, share}
 			}
 		}
 	}
 	return best
-}
-
-// firstFresh returns the entry of the first fresh leaf or front of a shard that has some.
-func firstFresh(s part) stamp {
-	if fronts, ok := s.(*frontShard); ok {
-		return fronts.freshBelow(MaxSize)[0].entry
-	}
-	fresh := s.(*shard).freshSoFar()
-	return fresh.at(1).Added
 }
 
 // save gives a partition a manifest as of the settled size. It rewrites one shard, unless that is nil, and
