@@ -8,8 +8,8 @@ import (
 	"simd/archsimd"
 )
 
-// With AVX-512, sixteen nodes are hashed at once, each in one lane of the registers. No lane waits for the SHA
-// instructions, which take a node no faster however many are independent. See journal/what-a-mirrored-leaf-costs.md.
+// With AVX-512, sixteen nodes are hashed at once, each in one lane of the registers. That is a quarter quicker
+// than the SHA instructions on an Intel processor. See journal/what-a-mirrored-leaf-costs.md.
 
 const (
 	laneCount = 16
@@ -47,6 +47,9 @@ func inLanes(tag byte, jobs []Job) []Job {
 }
 
 // prefixes hashes up to sixteen nodes. It reads them all before it writes any sum.
+// The race detector's calls would make the wide code 25 times slower.
+//
+//go:norace
 func (r *laneRoom) prefixes(tag *row, jobs []Job) {
 	k, block := fixed, r.schedule[:16]
 	for i := range jobs {
@@ -98,6 +101,8 @@ func swapBytes(x lanes) lanes {
 
 // zip interleaves the words of the first half of some rows with those of the second. That turns the bits of each
 // word's index left by one, so doing it once for each bit of the rows' number exchanges rows and columns.
+//
+//go:norace
 func zip(to, from []row) {
 	low, high := load(&fixed.zipped[0]).AsUint32x16(), load(&fixed.zipped[1]).AsUint32x16()
 	for i, half := 0, len(from)/2; i < half; i++ {
@@ -108,6 +113,8 @@ func zip(to, from []row) {
 }
 
 // compress is SHA-256's compression function, for the block that starts the schedule.
+//
+//go:norace
 func (r *laneRoom) compress() {
 	w, state, constants := &r.schedule, &r.state, &fixed.rounds
 	a, b, c, d := load(&state[0]), load(&state[1]), load(&state[2]), load(&state[3])

@@ -3,6 +3,7 @@
 //
 // A node has a fixed length. So a build with GOEXPERIMENT=simd assembles the padded message in
 // registers and runs the processor's SHA instructions on it, where the processor has them.
+// With AVX-512 it hashes many independent nodes sixteen at a time.
 // Everywhere else the work is crypto/sha256's.
 package nodehash
 

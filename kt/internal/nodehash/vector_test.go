@@ -44,3 +44,18 @@ func TestWideVectorCodeDoesNotSlowTheNextHash(t *testing.T) {
 		}
 	}
 }
+
+// One SSE instruction among the wide ones, which the compiler may choose, makes an Intel processor take forty times as long.
+func TestLanesDoNotStall(t *testing.T) {
+	if !archsimd.X86.AVX512() {
+		t.Skip("the processor lacks AVX-512")
+	}
+	nodes, jobs := make([]hash, 4*laneCount), make([]Job, 4*laneCount)
+	for i := range jobs {
+		jobs[i] = Job{&nodes[i], &nodes[i], &nodes[i]}
+	}
+	single, together := quickest(func() {}, func() { eachPrefix(3, jobs) }), quickest(func() {}, func() { inLanes(3, jobs) })
+	if together > 10*single {
+		t.Errorf("the lanes took %v, and single nodes %v", together, single)
+	}
+}
