@@ -31,21 +31,25 @@ begin() {
 # await waits until the other machines have finished this step too, and prints the time when the last one did.
 await() { "$fleet" barrier await "$step" "${self[@]}" --settings "$faults ${drill[*]}" "$@"; }
 
+# spill moves to the second volume what may be a link: sequencers' folders, the old log's log tree, and a shared server's new log.
+spill() {
+	local nodes=$data/cluster/nodes path to
+	for path in "$nodes"/lookup-*/data/logs; do
+		[[ ! -d $path ]] || mkdir -p "$path/new"
+	done
+	for path in "$nodes"/{{old,new}-seq-*/data,old-lookup-*/data/log-tree,lookup-*/data/logs/{new,old/log-tree}}; do
+		[[ -e $path ]] || continue
+		to=$(mktemp -d -p "$(realpath "$KEYFERRY_SECOND_VOLUME")")/${path##*/}
+		mv -T "$path" "$to"
+		ln -s "$to" "$path"
+	done
+}
+
 # build makes this machine's files. Phones hold the last day's heads, so the past must end now.
 build() {
 	sed "s/^past_end *=.*/past_end = $now/" "$given" >"$results/spec.toml"
 	machine build >/dev/null
-	if [[ ${KEYFERRY_NEW_DATA-} ]]; then # a second volume takes the new log's files, and the old one's log tree
-		for logs in "$data"/cluster/nodes/lookup-*/data/logs; do
-			[[ -d $logs ]] || continue
-			to=$(realpath -m "$KEYFERRY_NEW_DATA")/$(basename "${logs%/data/logs}")
-			mkdir -p "$logs/new" "$KEYFERRY_NEW_DATA"
-			mv -T "$logs/new" "$to"
-			ln -s "$to" "$logs/new"
-			mv "$logs/old/log-tree" "$to.log-tree"
-			ln -s "$to.log-tree" "$logs/old/log-tree"
-		done
-	fi
+	[[ -z ${KEYFERRY_SECOND_VOLUME-} ]] || spill
 	cp "$results/spec.toml" "$data/built.toml"
 }
 
