@@ -31,3 +31,18 @@ We can afford one whole story. A disk that fills at 90% moved would waste it, an
 4. Where does each role's time go at this size, before any change for speed?
 
 A smaller cluster cannot answer the first or the last, since a mirror holds the whole log.
+
+## The short run: the layout holds
+
+It was `drill move --calm 40s --seed 61100127 --monitor-turn 1m` on 5f6741e8. We stopped it at 25% moved, after 17 minutes and 137 core-hours. The rehearsal before it had found that [a linked log tree no longer opened](bugs/a-held-folder-refused-a-linked-log-tree.md).
+
+The move held the default pace of 40,000 labels a second, so neither the new order of classes nor the forewarning slows it while voters have time to spare. There was no violation in 68 million lookups.
+Outside generators' stalls it missed no lookup and no update, and the p99 was 62 ms. With them it missed 1.4%: two generators lost 25 to 45% of their time to their hosts, and lagged by a second throughout.
+
+| At 23% moved | Busy cores | Computing, sending, disk, stolen, idle | Free on the first volume, and its fall until the end | Memory available |
+| --- | ---: | --- | --- | ---: |
+| Old lookup servers | 51.6 of 88 | 40, 19, 1, 11, 29% | 4.5 GB, and 2.6 | 15.6 GB |
+| New lookup servers, sequencers and movers | 27.0 of 69 | 22, 17, 1, 7, 53% | 22 GB, and 7 | 26.5 GB |
+| Voters | 28.5 of 42 | 43, 25, 1, 2, 29% | 4.9 GB, and under 1 | 3.8 GB |
+
+Heads' age had a p99 of 1.6 s. The voters are the tightest: their hosts were kind, and their major faults had risen from 2,500 a second to 6,500 as their heaps displaced their caches.
