@@ -108,12 +108,11 @@ func (r *Replica) assemble(locator *cell.Locator, config *kt.Configuration, o Op
 		r.cell.Remember(head)
 		r.holdings.standIn.Forget()
 	}
-	// An epoch's work comes all at once. It gets only some of the cores, so that lookups go on.
 	r.follower = follow.New(r.env, locator, follow.Options{
 		Configuration: config, Incoming: r.cell.Expect, Confirmed: confirmed, TopSize: r.cell.TopSize,
 		ReadErasures: r.readErasures, CheckErasures: r.checkErasures,
 		Storage: follow.Files{
-			Env: r.env, Locator: locator, Budget: stored, Cache: o.FileCache, Striped: r.cache.Budget > 0, Workers: (o.Workers + 1) / 2, Window: config.Window,
+			Env: r.env, Locator: locator, Budget: stored, Cache: o.FileCache, Striped: r.cache.Budget > 0, Cores: o.Workers, Window: config.Window,
 		},
 	})
 	if r.cache.Budget > 0 {

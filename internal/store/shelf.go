@@ -84,8 +84,12 @@ func (s *shelf) firstUnsaved() kt.Position {
 	return first
 }
 
-// changesPerWorker is about as many as repay starting a task.
-const changesPerWorker = 32
+const (
+	// changesPerWorker is about as many as repay starting a task.
+	changesPerWorker = 32
+	// changesInLargeEpoch take one worker 20 to 50 ms, for which a head and every update wait.
+	changesInLargeEpoch = 2048
+)
 
 // applySlices applies an epoch for the shelf's range to the partitions whose files lack it.
 func (s *shelf) applySlices(e *epoch.Epoch) error {
@@ -96,19 +100,26 @@ func (s *shelf) applySlices(e *epoch.Epoch) error {
 	if changes == 0 {
 		return nil
 	}
-	// Each partition would otherwise wait for the disk twice, and on a busy machine each wait is followed by one for a processor.
-	for _, c := range s.partitions {
-		if slice := c.lacking(e); slice != nil && host.Missing() {
-			_ = c.prefetch(e.Position, slice) // apply meets any failure again
-		}
+	workers, pause := min(s.config.Workers, 1+changes/changesPerWorker), func() {}
+	if s.config.SpareWorkers > 0 && changes > s.config.Workers*changesInLargeEpoch {
+		workers, pause = s.config.Workers+s.config.SpareWorkers, s.host.Yield
 	}
-	return host.Each(s.host, len(s.partitions), min(s.config.Workers, 1+changes/changesPerWorker), func(i int) error {
-		c := s.partitions[i]
-		if slice := c.lacking(e); slice != nil {
-			c.failure = c.apply(e.Position, slice)
-			return c.failure
-		}
-		return nil
+	each := func(job func(*content, *epoch.Slice) error) error {
+		return host.Each(s.host, len(s.partitions), workers, func(i int) error {
+			if slice := s.partitions[i].lacking(e); slice != nil {
+				defer pause()
+				return job(s.partitions[i], slice)
+			}
+			return nil
+		})
+	}
+	// Each partition would otherwise wait for the disk twice, and on a busy machine each wait is followed by one for a processor.
+	if host.Missing() {
+		_ = each(func(c *content, slice *epoch.Slice) error { return c.prefetch(e.Position, slice) }) // apply meets any failure again
+	}
+	return each(func(c *content, slice *epoch.Slice) error {
+		c.failure = c.apply(e.Position, slice)
+		return c.failure
 	})
 }
 

@@ -61,6 +61,8 @@ type Config struct {
 	Window time.Duration
 	// Workers is how many cores one epoch may keep busy.
 	Workers int
+	// SpareWorkers is how many more a large epoch may take. Its tasks then let requests go first between their steps.
+	SpareWorkers int
 	// Pace, if set, is called between the short steps of copying, lending and verifying a partition, so that requests can go first.
 	Pace checked.Pace
 

@@ -57,7 +57,7 @@ type Files struct {
 	Budget  int64
 	Cache   int64 // see store.Config
 	Striped bool  // its cell serves one stripe of the keys to the others: see cell.Place.Stripe
-	Workers int
+	Cores   int
 	Window  time.Duration // the log's, for monitoring
 }
 
@@ -66,8 +66,12 @@ func (f Files) config() store.Config { return f.configAt(f.Locator.Place()) }
 func (f Files) configAt(place *cell.Place) store.Config {
 	step := f.Env.Scheduler.Steps(func() bool { return false })
 	config := store.Config{
-		Bits: place.Log.PartitionBits, Range: place.Self.Partitions, Budget: f.Budget, Cache: f.Cache, Workers: f.Workers, Window: f.Window,
+		Bits: place.Log.PartitionBits, Range: place.Self.Partitions, Budget: f.Budget, Cache: f.Cache, Workers: (f.Cores + 1) / 2, Window: f.Window,
 		Pace: func(int) error { step(); return nil },
+	}
+	// An epoch's work comes all at once. Where phones' lookups must go on beside it, it gets only half of the cores.
+	if !place.Log.AnswersPhones(place.Own()) {
+		config.SpareWorkers = f.Cores - config.Workers
 	}
 	if f.Striped {
 		config.Stripe = place.Stripe()
