@@ -18,7 +18,7 @@ const (
 	stripeLabels = 8192
 	// pieceLabels is how many of those the piece is expected to have. It gets more if the next log's cells are so wide
 	// that each of their replicas would have under holderLabels, since a piece costs three calls to every one of them.
-	pieceLabels, holderLabels = 384, 96
+	pieceLabels, holderLabels = 384, 192
 	// pieceBytes bounds that growth, since a piece that needs a second page takes twice as long.
 	pieceBytes = 768 << 10
 

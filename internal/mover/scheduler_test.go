@@ -85,9 +85,19 @@ func TestPiecesCoverAScanOnceAndAreSmall(t *testing.T) {
 }
 
 func TestPiecesGrowWithTheNextLogsCellsWhileTheyFitAPage(t *testing.T) {
-	for _, c := range []struct{ replicas, bytes, want int }{{2, 100, 384}, {10, 100, 960}, {10, 1536, 512}, {10, 64 << 10, 384}, {100, 100, 2048}} {
+	for _, c := range []struct{ replicas, bytes, want int }{{2, 100, 384}, {10, 100, 1920}, {10, 1536, 512}, {10, 64 << 10, 384}, {100, 100, 2048}} {
 		if got := pieceSize(logOf(3, c.replicas), float64(c.bytes)); got != c.want {
 			t.Errorf("%+v: got %d", c, got)
 		}
+	}
+}
+
+// Each piece costs three calls to every replica of a cell of the next log.
+func TestCellsOfSevenMoveAStripeInOnePieceForEachHolder(t *testing.T) {
+	const labels, replicas = 40e6, 7
+	log := logOf(3, replicas)
+	stripe := protocol.Scan{Range: log.PartitionBits.All(), To: epoch.EndRank / labels * stripeLabels}
+	if pieces := cutScan(stripe, log, labels, pieceSize(log, 250)); len(pieces) != replicas {
+		t.Errorf("it has %d pieces", len(pieces))
 	}
 }
