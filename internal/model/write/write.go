@@ -48,7 +48,10 @@ func (p *Preparer) Prepare(d Draft, stored Stored, ready ...kt.Step) epoch.Write
 	if len(d.Values) == 0 {
 		return w
 	}
-	w.Steps = p.Steps([]Growth{d.Growth(ready)}, nil)[0]
+	w.Steps = ready
+	if growth := d.Growth(ready); !growth.isReady() {
+		w.Steps = p.Steps([]Growth{growth}, nil)[0]
+	}
 	w.Leaves = make([]kt.Leaf, len(d.Values))
 	for i, v := range d.Values {
 		version := d.First + kt.Version(i)
@@ -72,6 +75,15 @@ type Growth struct {
 // Growth returns what a draft does to its label.
 func (d *Draft) Growth(ready []kt.Step) Growth { return Growth{d.Label, d.First, len(d.Values), ready} }
 
+// usualSteps is room for a ladder of any ordinary label.
+const usualSteps = 16
+
+// isReady reports whether the ready steps are just those that the label needs.
+func (g *Growth) isReady() bool {
+	needed := kt.AppendNewSteps(make([]kt.Version, 0, usualSteps), int(g.First), g.Adding)
+	return slices.EqualFunc(g.Ready, needed, func(s kt.Step, v kt.Version) bool { return s.Version == v })
+}
+
 // Steps returns the VRF evaluations that each label needs, or its ready ones if they are just those.
 // It is much cheaper for many labels in one call than for each in turn. It calls yield as
 // kt.VRFKey.StepsForAll does.
@@ -82,10 +94,8 @@ func (p *Preparer) Steps(all []Growth, yield func()) [][]kt.Step {
 		if g.Adding == 0 {
 			continue
 		}
-		needed := kt.AppendNewSteps(nil, int(g.First), g.Adding)
-		reused[i] = slices.EqualFunc(g.Ready, needed, func(s kt.Step, v kt.Version) bool { return s.Version == v })
-		if !reused[i] {
-			missing[i] = kt.LabelVersions{Label: g.Label, Versions: needed}
+		if reused[i] = len(g.Ready) > 0 && g.isReady(); !reused[i] {
+			missing[i] = kt.LabelVersions{Label: g.Label, Versions: kt.AppendNewSteps(make([]kt.Version, 0, usualSteps), int(g.First), g.Adding)}
 		}
 	}
 	steps := p.VRF.StepsForAll(missing, yield)

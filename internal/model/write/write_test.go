@@ -48,3 +48,16 @@ func TestLabelsProvedTogetherGetTheirOwnSteps(t *testing.T) {
 		}
 	}
 }
+
+// A move prepares tens of thousands of such writes a second.
+func TestAWriteWithReadyStepsAllocatesOnlyItsLeaves(t *testing.T) {
+	p := Preparer{VRF: kt.NewVRFKey(kt.Ed25519, [32]byte{1})}
+	d, none := Draft{Label: []byte("label"), Values: Open([]byte("value"))}, func(kt.Version) (kt.Step, bool) { return kt.Step{}, false }
+	ready := p.Steps([]Growth{d.Growth(nil)}, nil)[0]
+	if got, want := p.Prepare(d, none, ready...), p.Prepare(d, none); !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, want %+v", got, want)
+	}
+	if allocations := testing.AllocsPerRun(100, func() { p.Prepare(d, none, ready...) }); allocations > 2 { // the race detector empties pools
+		t.Errorf("it allocates %.0f times", allocations)
+	}
+}
