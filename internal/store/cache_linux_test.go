@@ -1,6 +1,7 @@
 package store
 
 import (
+	"flag"
 	"os"
 	"runtime"
 	"testing"
@@ -171,12 +172,14 @@ func TestAReplicaThatAnswersPhonesReadsItsHistoryInAtTheSeal(t *testing.T) {
 	}
 }
 
+var spareWorkers = flag.Int("spare", 0, "spare workers in BenchmarkColdEpochs, which does not count their waits")
+
 // BenchmarkColdEpochs times the first epochs of a move on a replica whose files are not cached. Give it many -partitions.
 func BenchmarkColdEpochs(b *testing.B) {
 	disk := host.Dir(b.TempDir())
 	r := newSustainedLoad(b, disk, 1<<20)
 	evict(b, disk)
-	r.config.Workers = 1
+	r.config.Workers, r.config.SpareWorkers = 1, *spareWorkers
 	s, err := Open(host.OS{}, disk, r.config)
 	must(b, err)
 	defer s.Close()
