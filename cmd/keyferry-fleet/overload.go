@@ -54,7 +54,6 @@ func (a *app) overloadDrillCommand() *cobra.Command {
 
 // fitOverload sizes the cluster for the strikes.
 func fitOverload(f *drillFlags, o *overload.Options) {
-	const lease = 6 * time.Second // a deployment has longer ones, which a move would have to wait out
 	if o.AtLimit {
 		fitLimit(f)
 		return
@@ -67,7 +66,7 @@ func fitOverload(f *drillFlags, o *overload.Options) {
 	fill(f, "memory", &f.setting.Shape.Memory, overload.Memory(f.Scale))
 	fill(f, "history-share", &f.setting.HistoryShare, 0.05)
 	shape := &f.setting.Shape
-	shape.LookupMemory, shape.Reserves, shape.IdleLease = 0, overload.Reserves, cmp.Or(shape.IdleLease, lease)
+	shape.LookupMemory, shape.Reserves = 0, overload.Reserves
 	if !shape.Unshared { // each log gets half
 		shape.LookupMemory = 2 * shape.Memory
 	}
