@@ -27,7 +27,7 @@ func deviceOf(info *syscall.Stat_t) uint64 { return uint64(info.Dev) } //nolint:
 
 // Guard keeps the process running if the folder's disk hangs. The system may have evicted a page that counts as cached,
 // and one fault on a hung disk stops every task. So every read of that disk's mapped files then makes a system call first.
-// That makes a search up to two fifths dearer, so use it only for a disk without which the process has other work to do.
+// That makes a search about a fifth dearer, so use it only for a disk without which the process has other work to do.
 // See journal/a-disks-wait-holds-no-processor.md.
 func (d Dir) Guard() {
 	var info syscall.Stat_t
