@@ -42,40 +42,50 @@ func EncodeBatch(requests []Request) []byte {
 
 // ParseBatch decodes the body of an OpBatch request. The requests share memory with it.
 func ParseBatch(body []byte) ([]Request, error) {
-	if len(body) == 0 {
-		return nil, Errorf(Invalid, "a batch needs at least one request")
+	count, err := BatchLen(body)
+	if err != nil {
+		return nil, err
 	}
-	requests := make([]Request, 0, countRequests(body))
-	for in := cryptobyte.String(body); !in.Empty(); {
+	requests := make([]Request, 0, count)
+	err = walkBatch(body, func(op Op, item []byte, closing bool) {
+		requests = append(requests, Request{Op: op, Body: item, Closing: closing})
+	})
+	return requests, err
+}
+
+// BatchLen returns how many requests ParseBatch would, or its error. It allocates nothing.
+func BatchLen(body []byte) (count int, _ error) {
+	err := walkBatch(body, func(Op, []byte, bool) { count++ })
+	return count, err
+}
+
+// BatchMonitors reports whether a batch holds any monitoring, which makes all of it work that can wait. A malformed batch holds none.
+func BatchMonitors(body []byte) (monitors bool) {
+	err := walkBatch(body, func(op Op, _ []byte, _ bool) { monitors = monitors || op.Monitors() })
+	return err == nil && monitors
+}
+
+// walkBatch shows visit each request of a batch, up to any that is malformed.
+func walkBatch(body []byte, visit func(op Op, item []byte, closing bool)) error {
+	if len(body) == 0 {
+		return Errorf(Invalid, "a batch needs at least one request")
+	}
+	for in, count := cryptobyte.String(body), 0; !in.Empty(); count++ {
 		var (
 			op, flags uint8
 			item      []byte
 		)
 		switch {
-		case len(requests) == MaxBatch:
-			return nil, Errorf(TooLarge, "a batch holds at most %d requests", MaxBatch)
+		case count == MaxBatch:
+			return Errorf(TooLarge, "a batch holds at most %d requests", MaxBatch)
 		case !in.ReadUint8(&op) || !in.ReadUint8(&flags) || flags > flagClosing || !readBody(&in, &item):
-			return nil, errMalformedBatch
+			return errMalformedBatch
 		case op == 0 || int(op) > len(batchOps):
-			return nil, Errorf(Invalid, "a batch holds an unknown operation, or another batch")
+			return Errorf(Invalid, "a batch holds an unknown operation, or another batch")
 		}
-		requests = append(requests, Request{Op: batchOps[op-1], Body: item, Closing: flags == flagClosing})
+		visit(batchOps[op-1], item, flags == flagClosing)
 	}
-	return requests, nil
-}
-
-// countRequests returns how many requests a well-formed batch has, up to the most that it may.
-func countRequests(in cryptobyte.String) (count int) {
-	for item := []byte(nil); count < MaxBatch && in.Skip(2) && readBody(&in, &item); {
-		count++
-	}
-	return count
-}
-
-// BatchMonitors reports whether a batch holds any monitoring, which makes all of it work that can wait.
-func BatchMonitors(body []byte) bool {
-	requests, _ := ParseBatch(body) // a malformed batch holds none
-	return slices.ContainsFunc(requests, func(r Request) bool { return r.Op.Monitors() })
+	return nil
 }
 
 // BatchResult answers one request in a batch, with a reply or else a refusal.

@@ -45,6 +45,22 @@ func TestBadBatchesAreRefused(t *testing.T) {
 		if _, err := ParseBatch(c.body); !Is(err, c.want) {
 			t.Errorf("%s: %v", name, err)
 		}
+		if _, err := BatchLen(c.body); !Is(err, c.want) {
+			t.Errorf("the length of %s: %v", name, err)
+		}
+	}
+}
+
+func TestABatchIsCountedAndClassifiedWithNoAllocation(t *testing.T) {
+	searches := EncodeBatch([]Request{{Op: OpSearch}, {Op: OpSearch}})
+	mixed := EncodeBatch([]Request{{Op: OpSearch}, {Op: OpOwnerMonitor}, {Op: OpSearch}})
+	allocations := testing.AllocsPerRun(10, func() {
+		if count, err := BatchLen(mixed); count != 3 || err != nil || !BatchMonitors(mixed) || BatchMonitors(searches) || BatchMonitors(mixed[:len(mixed)-1]) {
+			t.Errorf("it has %d requests, or is of the wrong class: %v", count, err)
+		}
+	})
+	if allocations > 0 {
+		t.Errorf("%v allocations", allocations)
 	}
 }
 

@@ -69,11 +69,11 @@ func (p *Pass) Charge(request *api.Request, now time.Time) error {
 	case request.Op != api.OpBatch:
 		return p.Spend(now, 1)
 	}
-	items, err := api.ParseBatch(request.Body)
+	items, err := api.BatchLen(request.Body)
 	if err != nil {
 		return err
 	}
-	return p.Spend(now, len(items))
+	return p.Spend(now, items)
 }
 
 // Verifier checks tokens against one policy, and each token's signature only once.
