@@ -80,9 +80,14 @@ func Each(h Host, n, workers int, job func(i int) error) error {
 //
 //go:noinline
 func GrowStack() {
-	var frame [12 << 10]byte
-	keep(frame[:])
+	if usesFrame { // the frame counts all the same, and is not cleared
+		var frame [12 << 10]byte
+		keep(frame[:])
+	}
 }
+
+// usesFrame is never set, which the compiler cannot know.
+var usesFrame bool
 
 //go:noinline
 func keep([]byte) {}
