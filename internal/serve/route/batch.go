@@ -156,11 +156,29 @@ func (x *request) answerRuns(ctx context.Context, own []int) {
 	searches := slices.DeleteFunc(x.queries(own), func(q *query.Query) bool { return !q.NeedsLease() })
 	x.Read.Check(ctx, x.view, &x.question, searches...)
 	x.proveAbsent(ctx, searches)
-	runs := slices.Collect(slices.Chunk(own, x.runLength(own)))
+	runs := x.runs(own)
 	_ = host.Each(x.env.Host, len(runs), batchTasks, func(i int) error { // each item holds its own error
 		x.answerRun(ctx, runs[i])
 		return nil
 	})
+}
+
+// runs divides some items among tasks, and reorders them. A few searches for current values wait for no keeper,
+// so on a lookup server they go ahead of another item in its task, and need none of their own.
+func (x *request) runs(items []int) [][]int {
+	length, searches := x.runLength(items), 0
+	if length == 1 && x.isLookupServer() {
+		for n, i := range items {
+			if q := &x.items[i].Query; q.AsksCurrent() && x.Holds(x.view, q) {
+				items[n], items[searches], searches = items[searches], i, searches+1
+			}
+		}
+	}
+	first := min(searches+length, len(items))
+	if first == 0 {
+		return nil
+	}
+	return slices.AppendSeq([][]int{items[:first]}, slices.Chunk(items[first:], length))
 }
 
 // runLength is how many of some items one task answers in a row. Those that may wait for peers get all the tasks.
