@@ -111,6 +111,7 @@ Where a later entry changed part of a decision, the row says so.
 | [No repair for being slow](no-repair-for-being-slow.md) | How far behind may a replica fall, and still catch up? |
 | [A second folder that a replica cannot lose sight of](a-second-folder-that-cannot-be-lost.md) | How does a replica never overlook the values on its second volume? |
 | [A disk's wait holds no processor](a-disks-wait-holds-no-processor.md) | How does a server that is short of cache go on answering? |
+| [Asking the kernel less](asking-the-kernel-less.md) | What do cached pages still cost, and what is left of a search? |
 | [The top of the whole tree](the-top-of-the-whole-tree.md) | How does a replica keep the upper levels of every partition fresh? |
 | [Trails that check themselves](trails-that-check-themselves.md) | How does a replica cache the lower paths of its labels, and why is none wrong? |
 | [Warming a cold cache](warming-a-cold-cache.md) | What does a restarted replica fetch first? |

@@ -139,3 +139,5 @@ And the guess was wrong, since offsets are now in the heap and a batch makes one
 
 **Two goals are therefore missed.** On a server that gives a log its own disk, a cached page costs a system call, which makes a search 24 to 41% dearer where 0.6.1 made it six times as dear.
 Elsewhere a page that was evicted since the last survey holds its processor while it is read. The runtime seldom took a processor from so short a wait anyway, but we have not repeated the tables of running short on this code.
+
+[A later entry](asking-the-kernel-less.md) halves the guard's cost, and finds that most of the sample of uses was wasted.
