@@ -397,6 +397,7 @@ These are runs, and what they showed about the design of their day. The more rec
 | [An eighth of the grown log, with trails](an-eighth-with-trails.md) | What stops 25,000 lookups a second from a grown log? |
 | [The mirror against trails, across machines](mirror-against-trails.md) | Which read tier is cheaper, and where does each win? |
 | [What a moved label costs](what-a-moved-label-costs.md) | Where does a moved label's time go? |
+| [Voters on 21 machines](voters-on-21-machines.md) | What makes a move cheaper for voters, and has it become slower? |
 | [A tenth too little](a-tenth-too-little.md) | Why did one server in seven cost a third of the lookups? |
 
 ## Reviews and checks
