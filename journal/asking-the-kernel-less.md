@@ -25,7 +25,7 @@ While the cache was short, `Touch` told the kernel of one touched byte in 64, un
 d1d9d3c4 samples only files on a disk. d61c9472 goes further: each round of a batch lists its pieces of files, and `host.AllResident` sees those, so `Touch` only loads.
 Views on tmpfs are no longer surveyed either. The survey has a fixed share of a core, so it now reaches the disk's views sooner.
 
-We had no control group to use, so a task in the benchmark evicted 3,000 random pages a second with `MADV_PAGEOUT`. That makes the process short, but
+We used no control group. A task in the benchmark evicted 3,000 random pages a second with `MADV_PAGEOUT`. That makes the process short, but
 **does not show whether the kernel still keeps the busiest pages.** A piece is now sampled once in 16 touches, where a page of leaves had been about once in four.
 
 | `BenchmarkFullSize/old`, 256 shards on ext4, side by side | Before | After |
@@ -57,7 +57,8 @@ It stops at a page that cannot be read, so the pages after that get a `madvise` 
 ## Misses one after another
 
 One short loop now touches each key's partition, hold and shard, and one more round touches the bitmap and the two tables. The first form, in three rounds, is f54319ba, and the loop is 4eaa7311.
-Finding a leaf verifies only its bucket, since a wrong count in the page's head leads to a wrong checksum. Both readings of a page use the fresh leaves that the touch saw, with no lock (5d9f680f and 9a29eb9d).
+Finding a leaf verifies only its bucket, since a wrong count in the page's head leads to a wrong checksum. No test had noticed if it verified nothing, and `TestNoFlippedBitOfAPageMakesFindWrong` now does.
+Both readings of a page use the fresh leaves that the touch saw, with no lock (5d9f680f and 9a29eb9d).
 
 Two programs side by side differed by up to 8% for no reason. So a scratch build switched between the forms every 300 searches, in one process, **on a whole tree of 236 million leaves** on tmpfs.
 For the last column it flushed the heap from the processor's caches before every four searches.

@@ -8,9 +8,11 @@ import (
 	"strings"
 	"testing"
 
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/store/checked"
+	"keyferry.example/keyferry/internal/store/stamped"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -127,6 +129,45 @@ func TestFlippedBits(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Find verifies only the buckets that it reads, and not the counts that lead to them.
+func TestNoFlippedBitOfAPageMakesFindWrong(t *testing.T) {
+	var leaves stamped.Leaves
+	var keys []kt.SearchKey
+	for i := range byte(12) { // some buckets stay empty
+		leaves = append(leaves, &stamped.Leaf{Leaf: kt.Leaf{Key: kt.SearchKey{i * i, i}, Commitment: kt.Hash{1, i}}})
+		keys = append(keys, leaves[i].Key)
+	}
+	source := func(to stamped.Leaves, node int) (stamped.Leaves, error) {
+		outside := func(l *stamped.Leaf) bool { return nodeOf(&l.Key, depthOf(node)) != node }
+		return append(to, slices.DeleteFunc(slices.Clone(leaves), outside)...), nil
+	}
+	disk, config := sim.NewDisk(1), Config{Range: epoch.Range{End: 1}}
+	must(t, Build(disk, config, 0, Content{Entries: []kt.Position{0}, Leaves: len(leaves), Source: source}))
+	open := func() *Tree {
+		tree, err := Open(host.OS{}, allOn(disk), config)
+		must(t, err)
+		return tree
+	}
+	tree := open()
+	s := tree.partitions[0].root.Load().shard
+	name, from, to := hotName(0, s.number), offsetOf(s.offsets, 0), offsetOf(s.offsets, s.pages())
+	tree.Close()
+	for bit := 8 * from; bit < 8*to; bit++ {
+		tree, found := open(), 0
+		disk.FlipBit(name, bit)
+		err := tree.NewReader().Find(keys, 1, func(i int, l *stamped.Leaf) {
+			if found++; *l != *leaves[i] {
+				t.Errorf("flipping bit %d changed leaf %d", bit, i)
+			}
+		})
+		if !errors.Is(err, checked.ErrDamaged) && (err != nil || found != len(keys)) {
+			t.Fatalf("after flipping bit %d, Find showed %d leaves and gave %v", bit, found, err)
+		}
+		tree.Close()
+		disk.FlipBit(name, bit)
+	}
 }
 
 func TestLostShortAndSwappedFiles(t *testing.T) {
