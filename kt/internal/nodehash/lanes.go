@@ -14,7 +14,7 @@ import (
 const (
 	laneCount = 16
 	// fewestInLanes take about as long in pairs as all the lanes do.
-	fewestInLanes = 10
+	fewestInLanes = 13
 )
 
 type (
