@@ -104,6 +104,7 @@ Where a later entry changed part of a decision, the row says so.
 | Entry | The question |
 | --- | --- |
 | [Leaves in pages](leaves-in-pages.md) | Which store has a heap of fixed size, and what does it cost beside the other two? |
+| [What a mirrored leaf costs](what-a-mirrored-leaf-costs.md) | Where does a lookup server's time for writes go, and could voters do that work for it? |
 | [Voters keep pages](voters-keep-pages.md) | What do replicas gain and pay on the paged store? |
 | [Converting the voters](converting-the-voters.md) | How are the replicas' files converted with no vote lost? |
 | [Resharding in service](resharding-in-service.md) | How does a server gain and drop partitions while it serves? |
