@@ -98,10 +98,10 @@ func delay(from, to net.Conn, by time.Duration) {
 func BenchmarkPipelinePackets(b *testing.B) {
 	const edges, cores = 32, 8
 	for _, rate := range []float64{50, 130, 400, 1000}[:benchsize.Of(4, 1)] {
-		for _, percent := range []time.Duration{5, 25, 60} {
+		for _, percent := range []int{5, 25, 60} {
 			b.Run(fmt.Sprintf("rate=%v/busy=%d", rate, percent), func(b *testing.B) {
 				r, began := newRigOf(b, host.OS{}, cores, 1<<30, mixed(20*time.Microsecond)), time.Now()
-				r.pipes.Advisor.Used = func() time.Duration { return time.Since(began) * cores * percent / 100 }
+				r.pipes.Advisor.Used = func() time.Duration { return time.Since(began) * time.Duration(cores*percent) / 100 }
 				segments, transports := r.distance(500*time.Microsecond), make([]api.Transport, edges)
 				for i := range transports {
 					transport := pipeline.New(pipeline.Options{Roots: r.credentials.Roots()})

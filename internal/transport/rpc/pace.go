@@ -25,7 +25,7 @@ const (
 // A nil pace holds no call back.
 type pace struct {
 	longest time.Duration
-	stretch time.Duration // of the round trips
+	trips   int64 // between packets, once the server has advised
 
 	mu         sync.Mutex
 	advised    bool
@@ -50,7 +50,7 @@ func newPace(gather time.Duration, stretch int) *pace {
 	if longest <= 0 {
 		return nil
 	}
-	return &pace{longest: longest, stretch: time.Duration(stretch), company: 1, this: extremes{took: longest}, last: extremes{1, longest}}
+	return &pace{longest: longest, trips: int64(stretch) * roundTrips, company: 1, this: extremes{took: longest}, last: extremes{1, longest}}
 }
 
 // follow takes up the space that the server advises.
@@ -68,7 +68,7 @@ func (p *pace) space() time.Duration {
 	quickest := min(p.this.took, p.last.took)
 	least := min(unadvisedTrips*quickest, p.longest/2)
 	if p.advised {
-		least = max(min(p.stretch*roundTrips*quickest, p.longest/3), p.advice)
+		least = max(min(time.Duration(p.trips)*quickest, p.longest/3), p.advice)
 	}
 	return min(max(least, p.usual/2), p.longest)
 }
