@@ -159,6 +159,7 @@ Where a later entry changed part of a decision, the row says so.
 | [Methods share a connection](shared-connections.md) | How do all methods share two connections, with votes never behind bulk data? |
 | [A thousand servers of one core](a-thousand-servers.md) | What grew with the number of nodes? |
 | [Packets cost as much as searches](packets-cost-as-much-as-searches.md) | Where does a search's time go, and what stands in the way? |
+| [The server sets the pace](the-server-sets-the-pace.md) | How far apart are an edge's packets, and why does an edge not keep to fewer servers? |
 
 ### Overload
 
