@@ -25,7 +25,7 @@ A further quarter of those machines' busy time is outside both processes: the tu
 | --- | ---: | ---: |
 | Questions about the fence, which have [since been cut](fewer-rounds-for-the-fence.md) | 770 | |
 | Updates, and asking the old log whether their labels have left | 480 | |
-| The move's scans, writes and paths | 390 | 1,600 |
+| The move's scans, writes and paths | 390 | 1,800 |
 | Submissions | 240 | 800 |
 | The voters' feed | 100 | 2,900 |
 | Raft, nearly all for reads | 950 | 1,700 |
@@ -35,7 +35,7 @@ What three cells repeat is applying the write, which is 70 µs each for both log
 
 ## Has the move become slower since 0.7.0?
 
-One run on 27 machines began at 11,000 labels a second, and a later build's at 7,500. A third run, on a build with the fixed order of classes, made 9,000 to 11,000 on voters that were as busy. The slow run's hosts took 13% of its time, and the third's 7%.
+One run on 27 machines began at 11,000 labels a second, and a later build's at 7,500. A third run, on 70967de7, which has the fixed order of classes, made 9,000 to 11,000 on voters that were as busy. The slow run's hosts took 13% of its time, and the third's 7%.
 
 We then ran `drill move --scale 0.003 --replicas 1 --cores 1 --movers 3 --move-rate 40000 --updates 150`, with all six voters on one core of a busy Intel machine, and the rest on two others. The builds took turns.
 
@@ -46,7 +46,7 @@ We then ran `drill move --scale 0.003 --replicas 1 --cores 1 --movers 3 --move-r
 | 300fed48, with this entry's changes and the cheaper insertion of that day, once | 2,741 | 362 | 55 |
 
 **We found no regression,** though these runs could hide one of a tenth. The pace follows the host. The fixed order weighs the classes of one process, and a voter's have few lookups to give way to.
-Our first two attempts showed nothing, since a lookup server of one core was their limit. With full voters, both builds' updates had a p99 of 4 to 7 s, so a move should be given a rate that the voters can bear.
+Our first two attempts showed nothing, since the other roles, and we think a lookup server of one core, were their limit. With full voters, both builds' updates had a p99 of 4 to 7 s, so a move should be given a rate that the voters can bear.
 
 ## What each change gains
 
@@ -67,7 +67,7 @@ P-256's addition is still wrong for equal points, which gives Z = 0 and sends th
 | Other changes | By itself |
 | --- | --- |
 | Where a read tier takes the lookups, a large epoch gets all of a voter's cores | Epochs of 2,000 writes to full-size partitions took turns in one process, on two cores. Cached, the median fell from 21 to 13.5 ms, and cold from 29 to 18. |
-| A piece has up to 192 labels for each replica of the next log's cells, and not 96 | With cells of seven, about 54 pieces a second in place of 96, and so 1,200 fewer calls. That is by count, and is not timed. |
+| A piece has up to 192 labels for each replica of the next log's cells, and not 96 | With cells of seven, about 54 pieces a second in place of 96, and so 1,200 fewer calls, by count. In one pair of drills with such a cell, 1,000 labels took 47 calls for scans, writes and paths, and not 72. The builds differed in more than this, so their times say nothing. |
 | A write whose proofs are ready does not ask for them again | One allocation in place of five. About 1% of a voter by the profile. |
 
 The first reverses [an earlier decision](a-move-that-stays-fast.md#what-sets-the-pace-otherwise). With cells of seven, an old voter applies 6,000 writes in an epoch, which by the real profiles is 300 ms of one core, and an update's p99 needs each head within 500.
@@ -98,4 +98,4 @@ In two pairs of drills with one cell, 5,500 labels a second and a small, cached 
 ## What stands in the way
 
 A voter reads about 6 kB from its disk for each of the old log's leaves, since the heaps leave its cache less room than the leaves need. That grows as the move goes on, and the pace at a quarter of the size fell by a third.
-About 30% of what passes through that cache is never read again: fronts behind the fence, and the journal. Evicting those may help. We could not limit the cache on the test machine, so we did not try it.
+By our estimate 30% of what passes through that cache is never read again: fronts behind the fence, and the journal. Evicting those may help. We could not limit the cache on the test machine, so we did not try it.
