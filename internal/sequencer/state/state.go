@@ -52,6 +52,8 @@ type Leases struct {
 	Idle time.Duration
 	// Move is all that a leader of release 0.6.1 waits out in a move. Only such a leader sets it to a duration.
 	// Release 0.7.0 keeps its greatest value, and once clearing has started never uses it. So it then holds what Forewarn stores.
+	// That can have no field of its own while a sequencer of 0.7.0 may follow: it refuses a command or a snapshot with a
+	// further field, and would leave one out of the snapshots that it writes.
 	Move time.Duration
 }
 

@@ -21,11 +21,11 @@ import (
 // they have voted on an epoch whose fence is past it. The leader can tell it too, and is asked if they are slow.
 
 const (
-	// usualFenceGap is the least mean time between one server's rounds to the voters. A round costs each end as much as
-	// a few searches, and the lookups that need one wait for half of the gap on average.
-	usualFenceGap = 8 * time.Millisecond
+	// roundsGap is the least mean time between all servers' rounds to the voters, until one server's are mostFenceGap apart.
+	// A round costs each end as much as a few searches. On a busy server, its answers mostly wait for an edge's next packet anyway.
+	roundsGap, mostFenceGap = time.Millisecond, 8 * time.Millisecond
 	// leastFenceGap is the time between two rounds of a server that has lately made fewer than that allows.
-	leastFenceGap = 4 * time.Millisecond
+	leastFenceGap = 2 * time.Millisecond
 	// savedGaps is the most time that such a server can save up.
 	savedGaps = 100 * time.Millisecond
 	// voterGap is the least mean time between the calls that all servers' rounds make to one voter.
@@ -53,7 +53,8 @@ type quorum struct {
 	voters []string
 	// quickest are those that a round for the fence asks first.
 	quickest shortlist
-	gap      time.Duration
+	// gap is the least time between two of this server's rounds, and meanGap the least on average.
+	gap, meanGap time.Duration
 	// servers is how many replicas and lookup servers the log has.
 	servers int
 }
@@ -71,17 +72,18 @@ func (k *Keeper) quorum() *quorum {
 		q.voters, q.holders[voter.Name] = append(q.voters, voter.Name), voter
 		q.gap = max(q.gap, voterGap*time.Duration(len(log.Entrances())/len(c.Replicas)))
 	}
+	q.meanGap = min(roundsGap*time.Duration(len(log.Entrances())), mostFenceGap)
 	k.lastQuorum.Store(q)
 	return q
 }
 
-// fenceRest returns the Rest between one server's rounds for the fence. Only a busy server's lookups pay for fewer rounds.
+// fenceRest returns the Rest between one server's rounds for the fence. Only a large log's busy servers pay for fewer rounds.
 func (k *Keeper) fenceRest() func(time.Duration) time.Duration {
-	var spent time.Duration // the uptime at which the rounds so far would have ended, had each had the usual gap
+	var spent time.Duration // the uptime at which the rounds so far would have ended, had each had the mean gap
 	return func(time.Duration) time.Duration {
-		now := k.env.Host.Uptime()
-		spent = max(spent, now-savedGaps) + usualFenceGap
-		return max(spent-now, k.quorum().gap)
+		q, now := k.quorum(), k.env.Host.Uptime()
+		spent = max(spent, now-savedGaps) + q.meanGap
+		return max(spent-now, q.gap)
 	}
 }
 

@@ -36,9 +36,12 @@ func (v *racingVoters) Call(context.Context, string, string, []byte, time.Durati
 	return wire.Append(nil, word), nil
 }
 
-// askAtRandom has a lookup server ask for the fence so many times a second, for ten seconds. It returns the waits in order, and the calls a second.
-func askAtRandom(t *testing.T, rate int) (waits []time.Duration, calls int) {
-	log := &layout.Log{Name: "old", Period: time.Second, Lookups: []*layout.Node{new(layout.Node)}}
+// askAtRandom has one of a log's lookup servers ask for the fence so many times a second, for ten seconds. It returns the waits in order, and the calls a second.
+func askAtRandom(t *testing.T, servers, rate int) (waits []time.Duration, calls int) {
+	log := &layout.Log{Name: "old", Period: time.Second}
+	for range servers {
+		log.Lookups = append(log.Lookups, new(layout.Node))
+	}
 	for _, name := range []string{"a", "b", "c"} {
 		log.Cells = append(log.Cells, &layout.Cell{Name: name, Replicas: []*layout.Node{{Identity: layout.Identity{Name: name}, Partitions: log.PartitionBits.All()}}})
 	}
@@ -67,14 +70,20 @@ func askAtRandom(t *testing.T, rate int) (waits []time.Duration, calls int) {
 	return waits, calls
 }
 
-func TestABusyServerMakesFewRoundsForTheFence(t *testing.T) {
-	if waits, calls := askAtRandom(t, 500); calls > 260 || slices.Max(waits) > 8*ms+votersTrip {
+func TestALargeLogsBusyServerMakesFewRoundsForTheFence(t *testing.T) {
+	if waits, calls := askAtRandom(t, 10, 500); calls > 260 || slices.Max(waits) > 8*ms+votersTrip {
 		t.Errorf("it made %d calls a second, and a lookup waited %v", calls, slices.Max(waits))
 	}
 }
 
-func TestAQuietServersLookupsDoNotPayForThat(t *testing.T) {
-	if waits, _ := askAtRandom(t, 60); waits[len(waits)/2] > votersTrip || slices.Max(waits) > leastFenceGap+votersTrip {
+func TestAQuietServersLookupsWaitLittleForARound(t *testing.T) {
+	if waits, _ := askAtRandom(t, 10, 60); waits[len(waits)/2] > votersTrip || slices.Max(waits) > leastFenceGap+votersTrip {
 		t.Errorf("a lookup usually waited %v, and one %v", waits[len(waits)/2], slices.Max(waits))
+	}
+}
+
+func TestASmallLogsLookupsWaitLittleForARound(t *testing.T) {
+	if waits, _ := askAtRandom(t, 3, 500); slices.Max(waits) > 3*ms+votersTrip {
+		t.Errorf("a lookup waited %v", slices.Max(waits))
 	}
 }
