@@ -206,11 +206,12 @@ func TestLookupsAreAnsweredAtTheHeadThatTheTopHasReached(t *testing.T) {
 			var slowest, oldest time.Duration
 			for i := range 600 {
 				search := api.Request{Op: api.OpSearch, Body: kt.SearchRequest{Last: kt.Size(i % 2), Label: []byte(pick(c, labels))}.Encode()}
+				held := status(c, protocol.ReplicaStatus, "old-a-1").Head.Size // first, since a head may come while the answer travels
 				began := c.Elapsed()
 				reply, err := c.RoundTrip(ctx, "old-a-1", &search)
 				c.must(err)
 				slowest = max(slowest, c.Elapsed()-began)
-				oldest = max(oldest, time.Duration(status(c, protocol.ReplicaStatus, "old-a-1").Head.Size-kt.UnverifiedSize(reply.Body))*time.Second)
+				oldest = max(oldest, time.Duration(held-min(kt.UnverifiedSize(reply.Body), held))*time.Second)
 				c.Sleep(20 * time.Millisecond)
 			}
 			if load.stop(); slowest > 45*time.Millisecond || oldest > 2*time.Second {
