@@ -1,6 +1,7 @@
 package write
 
 import (
+	"math"
 	"reflect"
 	"testing"
 
@@ -57,7 +58,11 @@ func TestAWriteWithReadyStepsAllocatesOnlyItsLeaves(t *testing.T) {
 	if got, want := p.Prepare(d, none, ready...), p.Prepare(d, none); !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
-	if allocations := testing.AllocsPerRun(100, func() { p.Prepare(d, none, ready...) }); allocations > 2 { // the race detector empties pools
-		t.Errorf("it allocates %.0f times", allocations)
+	fewest := math.Inf(1)
+	for range 100 { // the race detector empties pools at random
+		fewest = min(fewest, testing.AllocsPerRun(1, func() { p.Prepare(d, none, ready...) }))
+	}
+	if fewest > 1 {
+		t.Errorf("it allocates %.0f times", fewest)
 	}
 }
