@@ -104,6 +104,15 @@ func (o Operator) eraseBatch(ctx context.Context, log *layout.Log, items []proto
 // beforeAnyLabel is where an erasure ends in a log that has only later values of a label.
 var beforeAnyLabel = protocol.Moment{Size: 1, Time: 1}
 
+// leastEnd is where the erasure ends in a log for a label whose mark it has found, if no reply has said. The write whose
+// reply was lost made the mark only if every value was in by the log's start, and each later value came after that.
+func (x Extent) leastEnd(log *layout.Log) protocol.Moment {
+	if start := x.Starts[log.Name]; start.Size > 0 {
+		return start.Moment
+	}
+	return beforeAnyLabel
+}
+
 // lookAgain aims the next writes at the values that some labels have at a head of at least some size, which it returns.
 // It reads the record after the values, so an attempt that completed before one of them was saved is in it.
 // It leaves out the labels that this attempt has already marked, which need no write, and keeps the values of those that it may have marked.
@@ -123,10 +132,10 @@ func (o Operator) lookAgain(ctx context.Context, log *layout.Log, size kt.Size, 
 	for i, e := range batch {
 		switch size = max(size, found[i].View.Size()); {
 		case orders[i] == afterMark:
-			*e.result = protocol.PutResult{Outcome: protocol.Saved, Emptied: cmp.Or(e.result.Emptied, beforeAnyLabel)}
+			*e.result = protocol.PutResult{Outcome: protocol.Saved, Emptied: cmp.Or(e.result.Emptied, extent.leastEnd(log))}
 			continue
 		case orders[i] == perhapsAfterMark:
-			*e.result = protocol.PutResult{Outcome: protocol.Present, Emptied: cmp.Or(e.result.Emptied, beforeAnyLabel)}
+			*e.result = protocol.PutResult{Outcome: protocol.Present, Emptied: cmp.Or(e.result.Emptied, extent.leastEnd(log))}
 			continue
 		case !found[i].Absent && kindOf(found[i]) == chain.KindTombstone: // so it gets no further value here
 			e.intent, e.Value = protocol.Erase, nil

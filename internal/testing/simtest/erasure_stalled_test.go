@@ -139,6 +139,33 @@ func TestAnErasureKnowsAMarkThatAnUpgradedReplicaMade(t *testing.T) {
 	r.expect("alice", "later")
 }
 
+// No reply has said where that erasure ends. A recovery must still erase the value before the mark, and keep one after it.
+func TestARecoveryHeedsAnErasureWhoseMarkWasOnlyFound(t *testing.T) {
+	for _, want := range []string{"erased", "later"} {
+		t.Run(want, func(t *testing.T) {
+			r, lost := startRescue(t, 1), false
+			r.set("alice", "personal")
+			source, o := r.backUp("old"), r.operator
+			o.Net = watched{ofLastRelease(o.Net), func(node string, puts *protocol.Puts) error {
+				if !lost && puts.Intent == protocol.EraseSince {
+					lost = true
+					r.need(second(protocol.Put.Call(ctx, r.operator.Net, node, puts, time.Minute)))
+					if want == "later" {
+						r.set("alice", want)
+					}
+				}
+				return nil
+			}}
+			r.need(second(request{label: "alice", reference: "ticket"}.attempt(o, r.folder, func() {})))
+			if last := r.kill("old"); want == "later" {
+				source = last
+			}
+			r.recover(r.job("new", source))
+			r.expect("alice", want)
+		})
+	}
+}
+
 // killRepeat makes an attempt that repeats an earlier one, and is killed before it has an outcome. It has no ID if the command refused.
 func (r *rescue) killRepeat(label string) (id string) {
 	ids := func() []string {
