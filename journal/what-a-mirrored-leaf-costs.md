@@ -25,7 +25,7 @@ came to about 1 together. A server pulls only its own share's writes, so there w
 Their sweeps were three times the benchmark's. We take much of that gap for the profile's timing, and did not measure it. When the heap first fills, all shards are equally full, so a sweep frees
 half of what it will later, and twice as many are needed. Three quarters of a sweep's system calls are the writing itself.
 
-**A mirror's own floor is about 4 µs.** A leaf changes about 50 hashes, at 45 to 50 ns each. Some 38 of those are its bucket's, for which the file keeps no inner hashes.
+**A mirror's own floor is about 4 µs,** by calculation. A leaf changes about 50 hashes, at 45 to 50 ns each. Some 38 of those are its bucket's, for which the file keeps no inner hashes.
 A sweep writes 1.7 kB or more for it, at 0.8 ns a byte in the kernel. The rest is flat: branches that cannot be guessed, and about 80 lines of cold memory.
 
 ## What we kept
@@ -46,7 +46,8 @@ The figures are all of a store's processor time, in µs for each leaf.
 | With AVX-512 turned off, twice | 16.6 and 16.5 to 14.8 and 15.1 | 12.0 and 12.1 to 11.2 and 11.0 |
 | With 100 million leaves, once | 13.2 to 11.6 | 9.9 to 8.4 |
 
-That is 1.1 to 1.7 µs, or by calculation 1 to 2 of the 19 cores. The heap and the files are as large as they were. Replicas insert with the same code, and we did not time them.
+That is 1.1 to 1.7 µs, or by calculation 1 to 2 of the 19 cores. The heap and the files are as large as they were. Replicas insert with the same code. In the last third of `BenchmarkArrival`
+a label took them 40.3, 40.6 and 40.1 µs before, and 39.4, 37.9 and 37.5 after. In its first third one run of three was slower.
 
 The lanes gain only in the old log's applying, by 0.4 to 0.6 µs. They take 53 ns a node where pairs take 68, and we have not run them on an AMD processor. Searches neither gain nor lose:
 hashing is 10.0% of one with lanes for thirteen nodes or more, 10.7% with lanes from ten, and 10.4% with none. The tables above were made with ten.
