@@ -46,3 +46,12 @@ Outside generators' stalls it missed no lookup and no update, and the p99 was 62
 | Voters | 28.5 of 42 | 43, 25, 1, 2, 29% | 4.9 GB, and under 1 | 3.8 GB |
 
 Heads' age had a p99 of 1.6 s. The voters are the tightest: their hosts were kind, and their major faults had risen from 2,500 a second to 6,500 as their heaps displaced their caches.
+
+## The question for the whole story
+
+The changes for speed took only about 5% off the voters, whose hosts had been kind in the short run, while the new lookup servers' machines were half idle.
+So `200.toml` has eight voters to a cell, and eight new lookup servers of 8 cores, where 0171acb8 had seven and nine. (The earlier file of that name, with shared lookup servers, is now `shared.toml`.)
+
+1. Is the story clean on those 200 cores, through the four faults and a lookup server's pause of 40 s, with the move within 20 minutes?
+2. Does the wave close within 120 s on 19 lookup servers, if no generator repeats another's step? Eleven old ones have less cache for history than fourteen had.
+3. What did the changes gain on real machines? The first quarter of the move can be set beside the short run.

@@ -107,7 +107,7 @@ func FuzzParse(f *testing.F) {
 }
 
 func TestASpecCanShareItsLookupServers(t *testing.T) {
-	spec, err := ReadSpec("../../../../deploy/fleet/200.toml")
+	spec, err := ReadSpec("../../../../deploy/fleet/shared.toml")
 	if err != nil {
 		t.Fatal(err)
 	}
