@@ -53,6 +53,7 @@ On real processes, eight edges sent 4,000 lookups a second to one lookup server 
 | In it | 2.0, 2.0, 2.0 | 3.6, 4.0, 4.3 | 2.9, 3.3, 3.7 | 2.9 |
 
 **We had blamed spacing for the whole regression, and it was all of it only outside a move.** In a move it was about a third. The rest is probably the fence's rounds, which every unmoved label needs in so short a move.
+With the other changes up to f4464e55, which include the rounds, one pair in the move gave 2.4 against 3.9 for 0.7.0.
 
 ## What lost
 
