@@ -5,7 +5,7 @@
 Proofs and records of 256,000 searches a second took 24 cores, for a floor of 4. Asking the kernel about pages took 4% of a lookup server and 13% of an old voter.
 A server that gives a log its own disk paid [a system call for each cached page](a-disks-wait-holds-no-processor.md#without-assembly).
 
-**A search in a shortage is now 7 to 9% cheaper, and one on a guarded disk 13%. A search of cached files is no cheaper on our machine.** So the floor is as far away as it was.
+**A search in a shortage is now 7 to 9% cheaper, and one on a guarded disk 13%. A search of cached files is about 3% dearer on our machine.** So the floor is as far away as it was.
 
 ## Where the time went
 
@@ -75,6 +75,21 @@ This machine has 260 MB of cache, and spends 0.4 µs a search in taking holds wh
 If a real profile has no less in `Tree.acquire`, `Blocks.From`, `host.Cached` and `identity.depth`, remove `touchShards` and `wantIndexes`.
 
 A lookup server also no longer reads the clock to choose its view (bf21ead5). That was 0.4% of a real one.
+
+## Against 0.7.0
+
+a753aa65 and 37964418 ran side by side three times, with four programs on four cores of a busy machine. The later one also has the changes to applying and hashing. The answers' mean lengths were equal.
+
+| µs of processor time for a search | 0.7.0 | Now |
+| --- | --- | --- |
+| Short of cache, second phase | 72.7, 61.0, 62.7 | 69.7, 56.0, 59.3 |
+| Guarded | 54.1, 48.5, 51.6 | 45.8, 42.4, 45.7 |
+| Cached, on ext4 | 32.2, 30.6, 31.7 | 37.4, 33.2, 32.3 |
+| Cached, on tmpfs | 33.0, 32.0, 31.6 | 42.3, 33.2, 37.5 |
+| The same with a core for each program, and 128 shards, twice | 31.0, 31.1 | 32.3, 33.9 |
+
+**A cached search was dearer in every pair,** by 2 to 28%. Switching within one process put the two touches at 0 to 4%, and the hash's sixteen lanes at between a gain of 1% and a loss of 4%.
+The profiles of the last row differ by 3% in all. We put the larger gaps down to the crowded cores, and did not show that.
 
 ## What lost
 
