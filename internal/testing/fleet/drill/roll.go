@@ -17,6 +17,9 @@ const (
 	finished
 )
 
+// A roll is well behind another if it has more steps left, by over one for each lagPart of its sleepers.
+const lagPart = 16
+
 // errand is one step of one sleeper.
 type errand struct {
 	Sleeper int
@@ -36,12 +39,15 @@ type request struct {
 	Name   message
 	Latest sleeperStep
 	Most   int
+	// Unlent, if it is set, is that of the asker's own roll. Only a roll that is well behind that one then lends.
+	Unlent int
 }
 
 // loan answers a request. If it has no errand and is not the last, a later one may have.
 type loan struct {
 	Errands []errand
 	Last    bool
+	Unlent  int // steps that the roll has yet to give away
 }
 
 // roll is one shard's sleepers. It is safe for concurrent use.
@@ -53,11 +59,12 @@ type roll struct {
 	loans    map[message][]int // the sleepers that each request has got
 	heard    map[message]bool  // the calls with outcomes
 	left     int
+	unlent   int
 	finished chan struct{} // closed once no sleeper is left
 }
 
 func newRoll(states [][]byte) *roll {
-	r := &roll{lent: map[int]int{}, loans: map[message][]int{}, heard: map[message]bool{}, left: len(states), finished: make(chan struct{})}
+	r := &roll{lent: map[int]int{}, loans: map[message][]int{}, heard: map[message]bool{}, left: len(states), unlent: int(finished) * len(states), finished: make(chan struct{})}
 	for i, state := range states {
 		r.errands, r.waiting[proving] = append(r.errands, errand{Sleeper: i, State: state}), append(r.waiting[proving], i)
 	}
@@ -72,16 +79,20 @@ func (r *roll) lend(q request) (l loan) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	sleepers, repeated := r.loans[q.Name]
+	if q.Unlent > 0 && r.unlent <= q.Unlent+len(r.errands)/lagPart {
+		q.Most = 0
+	}
 	for s := proving; !repeated && s <= min(q.Latest, closing); s++ {
 		for ; len(sleepers) < q.Most && len(r.waiting[s]) > 0; r.waiting[s] = r.waiting[s][1:] {
 			sleepers, r.lent[r.waiting[s][0]] = append(sleepers, r.waiting[s][0]), q.Name.Shard
+			r.unlent--
 		}
 	}
 	r.loans[q.Name] = sleepers
 	for _, sleeper := range sleepers {
 		l.Errands = append(l.Errands, r.errands[sleeper])
 	}
-	l.Last = r.left == 0
+	l.Last, l.Unlent = r.left == 0, r.unlent
 	return l
 }
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -16,7 +17,7 @@ func TestARollLendsEachStepOnce(t *testing.T) {
 	lend := func(name message, latest sleeperStep, want ...int) []errand {
 		t.Helper()
 		var got []int
-		errands := r.lend(request{name, latest, 1}).Errands
+		errands := r.lend(request{Name: name, Latest: latest, Most: 1}).Errands
 		for _, e := range errands {
 			got = append(got, e.Sleeper, int(e.Step))
 		}
@@ -51,7 +52,7 @@ func TestARollLendsEachStepOnce(t *testing.T) {
 	}
 	settle(outcome{Sleeper: 0, Step: closing}, true)
 	settle(outcome{Sleeper: 0, Step: closing}, false)
-	if <-r.finished; !r.lend(request{message{0, 4}, closing, 1}).Last {
+	if <-r.finished; !r.lend(request{Name: message{0, 4}}).Last {
 		t.Fatal("a finished roll does not say so")
 	}
 }
@@ -120,7 +121,7 @@ func TestOtherShardsDoAllThatAStalledOneHasNotTakenAndNothingTwice(t *testing.T)
 	}
 	await("the stall", func() bool { return begun.Load() == inFlight })
 	defer Background(t.Context(), process(0, func(context.Context) {}))()
-	await("the other's help", func() bool { return left() <= inFlight+feeders*(1+inFlight/loansInFlight) })
+	await("the other's help", func() bool { return left() <= inFlight+(feeders+scouts*loansPerScout)*(1+inFlight/loansInFlight) })
 	wake()
 	await("the end", func() bool { return left() == 0 })
 	if begun.Load() != 2*2*sleepers || repeat.Load() != 0 {
@@ -150,4 +151,31 @@ func TestAnOutcomeOutlastsAFailedCallToItsShard(t *testing.T) {
 	case <-time.After(30 * time.Second):
 		t.Error("its shard never heard of the failure")
 	}
+}
+
+func TestAScoutIsLentOnlyByARollThatIsWellBehindItsOwn(t *testing.T) {
+	const sleepers = 10 * lagPart
+	r := newRoll(make([][]byte, sleepers))
+	for serial, want := range []int{0, 4, 4, 0} {
+		q := request{Name: message{1, uint64(serial)}, Most: 4, Unlent: 2*sleepers - 10 - 5*min(serial, 1)}
+		if got := r.lend(q); len(got.Errands) != want {
+			t.Errorf("%+v got %d steps, and left %d", q, len(got.Errands), got.Unlent)
+		}
+	}
+}
+
+func TestAProcessHoldsFewStepsOnAMachineWithNoTimeToSpare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for spare, want := range map[float64]int{-0.2: leastSteps, 0.25: stepsPerCore / 4, 3: 3 * stepsPerCore} {
+			var h hands
+			h.allow(spare)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			for ctx.Err() == nil {
+				h.held.Add(int64(h.awaitRoom(ctx, 33)))
+			}
+			if cancel(); int(h.held.Load()) > want || int(h.held.Load()) < want*4/5 {
+				t.Errorf("with %g cores to spare it took %d steps", spare, h.held.Load())
+			}
+		}
+	})
 }

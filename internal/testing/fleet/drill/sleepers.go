@@ -3,10 +3,7 @@ package drill
 import (
 	"context"
 	"log"
-	"math/rand/v2"
 	"os"
-	"runtime"
-	"runtime/metrics"
 	"runtime/pprof"
 	"slices"
 	"sync"
@@ -31,8 +28,8 @@ const (
 	sleepersRole = "sleepers"
 	// Each of the feeders holds one loan, so together they hold a quarter as many errands as are in flight.
 	feeders, loansInFlight = 4, 16
-	// Nobody else can do a step that a process has taken. So it takes none while so many of its tasks wait for each processor.
-	backlogPerCore, backlogPause = 8, 2 * time.Millisecond
+	// Scouts look for rolls that are falling behind. Such a roll answers slowly, so they take several loans' worth at a time.
+	scouts, loansPerScout = 2, 4
 	// tellingPause lets outcomes share a call. A feeder that finds no work waits idlePause for each shard.
 	tellingPause, idlePause = 10 * time.Millisecond, 20 * time.Millisecond
 	retellingPause          = time.Second // follows a call that failed
@@ -83,6 +80,9 @@ func runSleepers(shard site.Talk) error {
 	if err := m.connect(); err != nil {
 		return err
 	}
+	if len(m.Rolls) > 1 { // or nobody else could do what it leaves
+		go m.hands.watch()
+	}
 	if err := shard.Ask(true, &m.final); err != nil {
 		return err
 	}
@@ -111,6 +111,7 @@ type morning struct {
 	began    time.Time
 	toldCPU  atomic.Int64 // the processor time that has been accounted for
 	messages atomic.Uint64
+	hands    hands
 }
 
 func (m *morning) newMessage() message { return message{m.Own, m.messages.Add(1)} }
@@ -119,6 +120,7 @@ func (m *morning) newMessage() message { return message{m.Own, m.messages.Add(1)
 type lender struct {
 	address    string
 	own        bool
+	unlent     atomic.Int64 // as of its last loan
 	unanswered atomic.Int64 // requests that are being repeated
 	untold     chan outcome
 	done       atomic.Bool
@@ -177,70 +179,20 @@ func (m *morning) work(ctx context.Context, run func(_ context.Context, _ errand
 		})
 	}
 	defer close(tasks)
-	var repeating sync.WaitGroup
-	defer repeating.Wait()
-	_ = host.Each(host.OS{}, feeders, feeders, func(int) error { // none fails
-		m.feed(ctx, lenders, &repeating, func(l *lender, e errand) {
-			tasks <- func() { run(ctx, e, func(o outcome) { l.untold <- o }) }
-		})
-		return nil
-	})
-}
-
-// feed starts errands until every roll has finished. Each sleeper asks first for the final head and then catches up, so an
-// edge that serves them in order makes all the first requests before any of the second.
-func (m *morning) feed(ctx context.Context, all []*lender, repeating *sync.WaitGroup, start func(*lender, errand)) {
-	begin := func(l *lender, lent *loan) (found bool) {
-		l.done.Store(lent.Last)
-		for _, e := range lent.Errands {
-			start(l, e)
-		}
-		return len(lent.Errands) > 0
-	}
-	borrow := func(l *lender, latest sleeperStep) (found bool) {
-		if l.done.Load() || l.unanswered.Load() > 0 || !awaitProcessors(ctx) {
-			return false
-		}
-		q := request{m.newMessage(), latest, 1 + m.InFlight/loansInFlight}
-		if lent := new(loan); l.call(ctx, lendPath, borrowLimit, q, lent) {
-			return begin(l, lent)
-		}
-		l.unanswered.Add(1)
-		repeating.Go(func() { // the roll may have given this request some steps, which nobody else will get
-			defer l.unanswered.Add(-1)
-			if lent := new(loan); l.insist(ctx, lendPath, q, lent) {
-				begin(l, lent)
-			}
-		})
-		return false
-	}
-	own, others := all[m.Own], slices.Delete(slices.Clone(all), m.Own, m.Own+1)
-	for latest := proving; slices.ContainsFunc(all, func(l *lender) bool { return !l.done.Load() }); latest = closing {
-		rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-		for borrow(own, latest) {
-		}
-		for _, other := range others {
-			for borrow(other, latest) {
-				for borrow(own, latest) {
-				}
-			}
-		}
-		if latest == closing && host.Sleep(ctx, host.OS{}, idlePause*time.Duration(len(all))) != nil {
-			return
+	b := &borrower{morning: m, own: lenders[m.Own], others: slices.Delete(slices.Clone(lenders), m.Own, m.Own+1)}
+	b.start = func(l *lender, e errand) {
+		tasks <- func() {
+			defer m.hands.held.Add(-1)
+			run(ctx, e, func(o outcome) { l.untold <- o })
 		}
 	}
-}
-
-// awaitProcessors waits until the process has caught up with the steps that it has, and reports false if ctx ends first.
-func awaitProcessors(ctx context.Context) bool {
-	runnable := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
-	for ctx.Err() == nil {
-		if metrics.Read(runnable); runnable[0].Value.Uint64() <= uint64(backlogPerCore*runtime.GOMAXPROCS(0)) {
-			return true
-		}
-		time.Sleep(backlogPause)
+	defer b.tasks.Wait()
+	for range feeders {
+		b.tasks.Go(func() { b.feed(ctx) })
 	}
-	return false
+	for range scouts {
+		b.tasks.Go(func() { b.scout(ctx) })
+	}
 }
 
 // tell passes outcomes on to their shard, and repeats a call that fails, since nobody else can judge them.
