@@ -32,6 +32,13 @@ A phone that is refused still repeats its request, as a real one does. That is `
 
 Our first bound was the length of Go's run queue (c528543c). A process that gets no processor at all has an empty queue until it polls, so we replaced it.
 
+## Rehearsals
+
+On `small.toml`, both processes of one of the two shards were stopped for five sixths of the wave. All 12,000 sleepers had the final head after 2.5 s and had closed after 14.5, where the healthy shard's took 0.4 and 7.7.
+Of the 24,000 steps, 8,222 were handed over, and none was done twice. That is one run, with one helper where the full size has 31. We have no run without the scouts to set beside it, and the bound by spare time has only its unit test.
+
+In another, a mistake of ours left that shard stopped for nine minutes. The other took it for dead after 30 s and ended, so the outcomes that it had yet to tell were lost. Once resumed, the shard closed all but 239 of its 8,000, and waited for those until we stopped it.
+
 ## What it costs
 
 A generator that freezes delays the steps that it holds for as long. If its machine is lost, those steps never end, and their shards stop with an error that names the holder. Such a run lacks a shard, and so was never clean.
