@@ -222,6 +222,8 @@ Where a later entry changed part of a decision, the row says so.
 | [A cheaper sleeper](a-cheaper-sleeper.md) | Which of its bytes and requests can a returning phone do without? |
 | [Warming for the wave](warming-for-the-wave.md) | What should be in memory when the sleepers return? |
 | [The limit of the wave](the-limit-of-the-wave.md) | What set the time of the wave? |
+| [No step of a sleeper is done twice](no-step-twice.md) | How do generators share sleepers without repeating any? |
+| [What held the wave](what-held-the-wave.md) | Why were servers idle while closings queued? |
 | [A brake on retirement](a-brake-on-retirement.md) | What stops a hasty retirement, and where does an override go? |
 
 ### Recovery, backups and erasure
