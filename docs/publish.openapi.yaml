@@ -195,7 +195,7 @@ components:
           enum: [erased, written, recovered]
           description: Why there is a `conflict`. The label was erased, a phone wrote it or an import gave it no revision, or a recovery may have lost its latest value.
         replaces: {type: string, description: "With `conflict`, the name of the label's version, such as `new:3` or `new:none`."}
-        intact_since: {type: string, format: date-time, description: "With `conflict`, after a recovery. Nothing that was saved since then has been lost. A change from before then may have been saved, revoked by a phone, and lost with that revocation."}
+        intact_since: {type: string, format: date-time, description: "With `conflict`, unless a publisher or replica of 0.7.0 answered. Nothing that was saved since then has been lost, so it is in 1970 until a recovery. A change from before then may have been saved, revoked by a phone, and lost with that revocation."}
         overrule: {type: string, description: "With `stale`, or with an `invalid` that is due to the label's revision, the label's version and revision, such as `new:3@17`. A row with this as its `replaces` is saved whatever its revision."}
         error: {type: string, description: "With `conflict`, `invalid` and `retry`. It holds neither the label nor the value."}
     Refusal:

@@ -60,6 +60,7 @@ const BEHIND = `
 // with no trace, so its conflicts are treated alike, unless no phone can write. So is an erased label that the step after a
 // recovery publishes again, since the name's later sign-up may have been lost together with such a write.
 // A recovery can also lose the sign that a row has been published already, so only a row from after it counts as new.
+// Release 0.7.0 does not say when that was, so no row counts as new while it answers.
 // An account that has an error waits for the operator whatever the reason.
 // JavaScript rounds the directory's greatest revisions to a number that is past the range of bigint.
 const RESOLVE = `
@@ -69,7 +70,7 @@ const RESOLVE = `
     WHERE label = $4 AND started = pg_postmaster_start_time()
       AND CASE WHEN $5 = 'recovered' AND $7 THEN true
         WHEN $5 = 'erased' AND $7 THEN base IS NULL OR base = made
-        WHEN added <= $8 THEN false
+        WHEN (added > $8) IS NOT TRUE THEN false
         WHEN $5 = 'erased' THEN base IS NULL
         ELSE resets AND made > $6::numeric END
       AND NOT EXISTS (SELECT FROM outbox WHERE label = $4 AND error IS NOT NULL)

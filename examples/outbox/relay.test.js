@@ -365,6 +365,16 @@ test("a conflict with the greatest revision holds up no other row", { timeout: 2
   assert.equal((await sql("SELECT FROM outbox WHERE error ~ 'cannot tell'")).length, 2);
 });
 
+test("a reset is held if its conflict has no time, as from release 0.7.0", { timeout: 20_000 }, async (t) => {
+  const undo = undoer(t);
+  const sql = await startPostgres(undo);
+  await sql("INSERT INTO accounts VALUES ('conflict-1', 'keys')");
+  await sql("SELECT reset_keys('conflict-1', 'new keys')");
+  await startMockedRelay(undo, () => {});
+  await drain(sql, t.signal);
+  assert.ok((await sql("SELECT FROM outbox WHERE error ~ 'cannot tell'")).length > 0);
+});
+
 test("neither an edit, a sign-up nor a repeated reset undoes a phone's revocation", { timeout: 300_000 }, async (t) => {
   const { sql, folder, keyferry, relay, lookUp, failed } = await startService(t);
   await sql("INSERT INTO accounts VALUES ('edited', 'first')");

@@ -125,7 +125,7 @@ type Result struct {
 	Replaces Place       `json:"replaces,omitzero"`
 	Overrule Place       `json:"overrule,omitzero"` // the Replaces that would save a row whose label has a greater revision
 	Error    string      `json:"error,omitempty"`
-	// IntactSince comes with a conflict after a recovery. A row that was made before it may have been saved, replaced and lost.
+	// IntactSince comes with a conflict, unless a replica of 0.7.0 found that. A row that was made before it may have been saved, replaced and lost.
 	IntactSince time.Time `json:"intact_since,omitzero"`
 }
 

@@ -38,8 +38,8 @@ func (w *writer) servePublish(ctx context.Context, rows *protocol.RowBatch) (*pr
 
 // intactSince returns the time of the log's latest record of a recovery. A recovery's sources have stopped before it writes any.
 // A log that took its labels by a move knows only that some recovery lost rows before that move began.
-func (n *node) intactSince(ctx context.Context, size kt.Size) (since kt.Timestamp, _ error) {
-	id := n.cell.Place().Log.ID()
+func (n *node) intactSince(ctx context.Context, size kt.Size) (kt.Timestamp, error) {
+	id, since := n.cell.Place().Log.ID(), protocol.AlwaysIntact
 	for _, label := range [][]byte{protocol.RowsLostLabel(), protocol.TopicFilling.Label(id), chain.TopicRecovery.Label(id)} {
 		record, err := n.fetchReserved(ctx, &reservedQuestion{label, size})
 		if err != nil {

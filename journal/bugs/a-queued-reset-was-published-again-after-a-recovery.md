@@ -23,6 +23,9 @@ A move writes the record of lost rows into the next log before any label, and so
 **Cost.** A batch with a conflict takes three more calls within a cell. A reset that was queued before a recovery ended, and meets a conflict, waits for another reset even if it was never sent, as it did after the README's step.
 In a directory that has lost rows, so does one that is queued when a move begins, if its label moves before it is sent.
 
-**Limits.** The database's clock must not be ahead of the directory's by the whole time from the row's change to the recovery's notice. Replicas and publishers of 0.7.0 give no time, so the relay then acts as it did.
+**Limits.** The database's clock must not be ahead of the directory's by the whole time from the row's change to the recovery's notice.
+
+**The first fix was open beside 0.7.0.** A missing time meant that there had been no recovery, and 0.7.0 gives none. The tester of this fix, a model, revived 8 revoked keys of 8 through such a publisher, with the README's step gone.
+A log with no recovery now says so, by a time in 1970, and the relay holds a row whose conflict has no time. So the new relay needs upgraded servers to resolve any conflict. "a reset is held if its conflict has no time" failed before that.
 
 **Tests.** The outbox's "a reset or sign-up that is still queued is held after a recovery" runs on real processes, and served the revoked key before. `TestAConflictSaysSinceWhenNothingWasLost` follows the time through two recoveries and a move.

@@ -21,8 +21,8 @@ func (r *rescue) intactSince(label string) time.Time {
 func TestAConflictSaysSinceWhenNothingWasLost(t *testing.T) {
 	r := startRescue(t, 1)
 	r.set("alice", "first")
-	if since := r.intactSince("bob"); !since.IsZero() {
-		t.Errorf("with no recovery, the log is intact only since %v", since)
+	if since := r.intactSince("bob"); since.Year() != 1970 {
+		t.Errorf("with no recovery, the log is intact since %v", since)
 	}
 	expectBetween := func(label string, lost time.Time) {
 		t.Helper()

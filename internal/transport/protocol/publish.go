@@ -129,9 +129,12 @@ type RowResults struct {
 	Each []RowResult
 	// Obstacle says why some row is RowUnsettled.
 	Obstacle string
-	// IntactSince comes with a conflict. No recovery has lost a write that was made after it. It is zero if the log knows of no recovery.
+	// IntactSince comes with a conflict. No recovery has lost a write that was made after it. It is zero from release 0.7.0, which does not say.
 	IntactSince kt.Timestamp
 }
+
+// AlwaysIntact is the IntactSince of a log that knows of no recovery.
+const AlwaysIntact kt.Timestamp = 1
 
 // Code implements wire.Message.
 func (r *RowResults) Code(c *wire.Codec) {
