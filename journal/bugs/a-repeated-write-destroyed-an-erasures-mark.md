@@ -27,7 +27,7 @@ The note is made before the write is sent, so it also holds if every reply from 
 
 **Tests.** `TestAnErasureKeepsALaterValueThoughItsMarkIsGone` has five orders against both releases' replicas. Before the fix eight lost the value, and two did not report it.
 `TestAnErasureKnowsAMarkThatAnUpgradedReplicaMade` lost it too. The simulation stands in for a replica of 0.7.0 by refusing the intent that it lacks.
-`TestErasureSeeds` now repeats such writes, and 2 of its seeds 0 to 9 fail without the fix.
+`TestErasureSeeds` now repeats such writes. Without the fix, 2 of its first 10 seeds failed for the author, and 3 of 60 for a second reader on later code.
 
-The reshuffled seed 16 showed a refusal that its check had not foreseen, with or without the fix. An attempt read the record of a failed repeat while that of the first attempt was out of reach.
-It refused and erased nothing, as `judgeRepeat` intends. The check now allows just that case.
+Seed 16 once showed a refusal that its check had not foreseen, with or without the fix. An attempt read the record of a failed repeat while that of the first attempt was out of reach.
+It refused and erased nothing, as `judgeRepeat` intends, and 1b01a61d allowed that. The second reader found that this also excused a record lost for good, and that none of 119 seeds reached it any more. So the strict check is back.

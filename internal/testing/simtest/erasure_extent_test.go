@@ -4,14 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/admin/deploy"
-	"keyferry.example/keyferry/internal/admin/erasurelog"
 	"keyferry.example/keyferry/internal/admin/recovery"
 	"keyferry.example/keyferry/internal/operator"
 	"keyferry.example/keyferry/internal/sim"
@@ -28,16 +26,6 @@ type request struct {
 
 var errLater = errors.New("the label may have been saved after its erasure")
 
-// errFirstUnread is errLater from an attempt that has read the record of a repeat, and not that of the attempt which it follows.
-var errFirstUnread = fmt.Errorf("%w, whose first attempt's record was out of reach", errLater)
-
-func lacksAFollowedEntry(entries []erasurelog.Entry) bool {
-	unread := func(id string) bool {
-		return !slices.ContainsFunc(entries, func(e erasurelog.Entry) bool { return e.ID == id })
-	}
-	return slices.ContainsFunc(entries, func(e erasurelog.Entry) bool { return slices.ContainsFunc(e.Follows, unread) })
-}
-
 // attempt runs a request from a folder. stall runs between its reading of the record and its first write.
 func (q request) attempt(o operator.Operator, folder *deploy.Folder, stall func()) (id string, _ error) {
 	labels := [][]byte{[]byte(q.label)}
@@ -50,8 +38,6 @@ func (q request) attempt(o operator.Operator, folder *deploy.Folder, stall func(
 		switch {
 		case err != nil:
 			return "", err
-		case len(repeat.Later) > 0 && !q.sparing && lacksAFollowedEntry(erasureLog.List(labels[0])):
-			return "", errFirstUnread
 		case len(repeat.Later) > 0 && !q.sparing:
 			return "", errLater
 		case len(repeat.Unsparable) > 0:

@@ -112,8 +112,8 @@ func (c *cluster) strayAttempt(folder *deploy.Folder, q request) {
 	_, _ = q.attempt(o, folder, func() { stall(0.4) })
 }
 
-// eraseFirst is an attempt before which the label has had no next holder. So a repeat may refuse only if no head dates an earlier attempt
-// or that one's record is out of reach, and the operator then makes a new erasure, as the refusal says.
+// eraseFirst is an attempt before which the label has had no next holder. So a repeat may refuse only if no head dates an earlier attempt,
+// and the operator then makes a new erasure, as the refusal says.
 func (c *cluster) eraseFirst(folder *deploy.Folder, q *request) error {
 	_, err := q.attempt(c.operator, folder, func() {})
 	if !errors.Is(err, errLater) {
@@ -123,7 +123,7 @@ func (c *cluster) eraseFirst(folder *deploy.Folder, q *request) error {
 	if whole, err := erasureLog.Gather(ctx, nil, false); !whole {
 		return api.Errorf(api.Unavailable, "the record is partial: %v", err)
 	}
-	if !errors.Is(err, errFirstUnread) && !slices.ContainsFunc(erasureLog.List([]byte(q.label)), isUndated) {
+	if !slices.ContainsFunc(erasureLog.List([]byte(q.label)), isUndated) {
 		c.fail("the erasure of %s is refused, though every attempt has its heads and nothing was saved", q.label)
 	}
 	q.reference += " again"
