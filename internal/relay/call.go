@@ -37,6 +37,7 @@ type call struct {
 	partial *outcome
 	// refusers are the servers that have refused the phone's token.
 	refusers []string
+	trial    *trial // nil unless a near stand-in may be asked
 
 	// room saves allocations. A call's attempts choose their servers one after another, and only the first takes attempt.
 	room struct {
@@ -145,7 +146,7 @@ func (c *call) forward(ctx context.Context) (*api.Reply, error) {
 		least = max(least, peer.ColdWait)
 	}
 	for {
-		err := c.peers().Scatter(ctx, rpc.Job{Patience: patiences[c.class], Split: c.choose, Call: c.send, Hedge: c.isHedged(), LeastHedge: least})
+		err := c.scatter(ctx, rpc.Job{Patience: patiences[c.class], Split: c.choose, Call: c.send, Hedge: c.isHedged(), LeastHedge: least})
 		c.outcome.CompareAndSwap(nil, c.partial)
 		first := c.outcome.Load()
 		if first == nil || !api.Is(first.err, api.Unauthenticated) || len(c.refusers)+1 >= min(mostRefusers, len(c.table.Load().servers)) {
@@ -186,8 +187,10 @@ func (c *call) choose(_ []int, tried []string) []rpc.Share {
 	tiers := c.tiers(c.hash, c.held, c.popular, places, &c.room.tiers)
 	passed := c.passedOver(c.hash, tiers[0].Nodes)
 	if c.class == lookupClass && c.hash != nil && len(tried) == 0 {
-		if near := c.nearStandIns(c.hash, tiers[0].Nodes, passed); near != nil {
-			tiers = slices.Insert(tiers, 0, rpc.Tier{Nodes: near, Class: places})
+		if c.trial != nil {
+			if c.trial.standIns = c.nearStandIns(c.hash, tiers[0].Nodes, passed); c.trial.standIns != nil {
+				tiers = slices.Insert(tiers, 0, rpc.Tier{Nodes: c.trial.standIns, Class: places})
+			}
 		}
 		if stretch := c.spread(c.hash, c.popular); stretch != nil {
 			tiers = slices.Insert(tiers, 0, rpc.Tier{Nodes: stretch, Class: places})
@@ -228,6 +231,9 @@ func (c *call) send(ctx context.Context, s *rpc.Share, limit time.Duration) erro
 	due := c.lateBelow()
 	if request.Direct && number == 1 { // a lease lets a server answer at a head that is half a minute old
 		request.MinSize = max(request.MinSize, due)
+	}
+	if c.trial != nil && slices.Contains(c.trial.standIns, s.Node) {
+		defer c.Host.After(standInWait, c.trial.giveUp)()
 	}
 	reply, err := c.Send(ctx, s.Node, request, limit)
 	if err == nil {

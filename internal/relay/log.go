@@ -32,6 +32,7 @@ type log struct {
 	demand    demand
 	absences  absences
 	relief    relief
+	restUntil atomic.Int64    // the uptime before which no near stand-in is asked first
 	ctx       context.Context // ends with the relay
 
 	// An update's wait and its failure say little of how its server reads, so the two are judged apart.

@@ -99,3 +99,29 @@ func TestAFloodOfOneLabelIsSpreadWithinItsRegion(t *testing.T) {
 		}
 	}
 }
+
+// The last near server answers for its own labels at once, so it is never silent.
+func TestALookupDoesNotWaitForANearStandInsSlowLoan(t *testing.T) {
+	for _, loan := range []time.Duration{270 * time.Millisecond, 1500 * time.Millisecond} {
+		t.Run(loan.String(), func(t *testing.T) {
+			const crossing = 70 * time.Millisecond
+			w, near, _ := startApart(t, 3, 3, crossing)
+			w.delays[near[0]], w.delays[near[1]] = time.Hour, time.Hour
+			w.load(1000)
+			w.loans = map[string]time.Duration{near[2]: loan}
+			waits := w.load(3000)
+			if len(waits) != 3000 || waits[2999] > 2*crossing || waits[2850] > crossing {
+				t.Fatalf("%d of 3,000 lookups were answered, 95%% within %v and all within %v", len(waits), waits[len(waits)*95/100], waits[len(waits)-1])
+			}
+			for _, call := range w.calls {
+				if label := labelOf(t, call); call.url != near[2] && slices.Contains(w.holders(label), near[2]) {
+					t.Fatalf("%s was asked about %s, which the near server holds", call.url, label)
+				}
+			}
+			w.loans = nil
+			if slow := w.slowLookups(crossing); slow > 0 {
+				t.Errorf("once loans were quick again, %d of 1,000 lookups waited for the other region", slow)
+			}
+		})
+	}
+}

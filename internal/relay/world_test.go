@@ -44,6 +44,7 @@ type world struct {
 	sealed   bool
 	unready  bool
 	delays   map[string]time.Duration // by URL, in place of a millisecond
+	loans    map[string]time.Duration // by URL, what a search takes besides if the server does not hold its label
 	behind   map[string]int           // by URL, how many heads its routes lack
 	refuse   func(url string, request *api.Request) error
 	damaging []string // the URLs of the servers that give damaged closings and comparisons
@@ -123,6 +124,9 @@ func (w *world) send(ctx context.Context, url string, q *api.Request, limit time
 	}
 	name, _, _ := strings.Cut(strings.TrimPrefix(url, "https://"), "-")
 	delay := max(w.delays[url], time.Millisecond)
+	if w.loans[url] > 0 && q.Op == api.OpSearch && !slices.Contains(w.holders(labelOf(w.t, sent{url, *q})), url) {
+		delay += w.loans[url]
+	}
 	if err := host.Sleep(ctx, w.Operator.Host, min(delay, limit)); err != nil || delay > limit || w.logs[name] == nil {
 		return nil, errSilent
 	}
