@@ -152,6 +152,5 @@ func (l *log) isPresent(url string, due kt.Size) bool {
 }
 
 func (l *log) probe(url string, limit time.Duration) (*api.Reply, error) {
-	body, _ := json.Marshal(routesRequest{Revision: l.Cluster().Revision}) // numbers always encode
-	return l.Send(l.ctx, url, &api.Request{Op: api.OpRoutes, Body: body, Token: l.OwnToken()}, limit)
+	return l.Send(l.ctx, url, &api.Request{Op: api.OpRoutes, Body: requestAfter(l.Cluster(), 0), Token: l.OwnToken()}, limit)
 }

@@ -135,7 +135,7 @@ func (r *Relay) askRoutes(ctx context.Context, url string, trust, shed uint64) e
 	if err != nil {
 		return fmt.Errorf("the edge's token: %w", err)
 	}
-	body, _ := json.Marshal(routesRequest{r.trusted().Revision, shed}) // numbers always encode
+	body := requestAfter(r.trusted().Cluster, shed)
 	asked := instant{r.Host.Uptime(), r.Host.Now()}
 	reply, err := r.Send(ctx, url, &api.Request{Op: api.OpRoutes, Body: body, Token: own}, pollLimit)
 	if !rpc.Answered(err) {
@@ -219,10 +219,10 @@ func contradicts(theirs, held tokenkey.Set) bool {
 	return drops(held.Provider) || slices.ContainsFunc(held.Keys, drops)
 }
 
-// adopt puts a revision in force if it is later than the one that is, and starts to follow the logs that it adds.
+// adopt puts a revision or an edition in force if it is later than the one that is, and starts to follow the logs that it adds.
 func (r *Relay) adopt(ctx context.Context, c *Cluster) error {
 	before := r.trusted()
-	if c.Revision <= before.Revision {
+	if !before.precedes(c.Revision, c.Edition) {
 		return nil
 	}
 	keys := c.Tokens.KeysAt(c.Revision)

@@ -2,6 +2,7 @@ package relay_test
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -400,5 +401,57 @@ func TestAHedgeDoesNotShareTheFirstAttemptsRoom(t *testing.T) {
 	request.Room = make([]byte, 0, 100)
 	if calls, _, err := w.ask(request, phone); err != nil || len(calls) != 2 || cap(calls[0].Room) != 100 || calls[1].Room != nil {
 		t.Errorf("%v, after %+v", err, calls)
+	}
+}
+
+func TestAnEdgeUpgradedBeforeItsServersLearnsWhatTheyLeftOut(t *testing.T) {
+	w := start(t)
+	direct := func() bool {
+		w.Sleep(3 * time.Second)
+		calls, _, err := w.ask(searchFor("alice"), phone)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return calls[0].Direct
+	}
+	w.earlier = map[string]bool{}
+	w.addServer("old")
+	servers := layout.URLs(w.Layout.Log("old").Lookups)
+	for _, url := range servers {
+		w.earlier[url] = true
+	}
+	if direct() {
+		t.Fatal("servers of 0.7.0 told the edge that they are lookup servers")
+	}
+	delete(w.earlier, servers[1])
+	w.Sleep(5 * time.Second)
+	for range servers {
+		if !direct() {
+			t.Fatal("a server was upgraded, and the edge has the routes of 0.7.0")
+		}
+	}
+}
+
+func TestAServerDescribesTheClusterOnlyToAnEdgeThatLacksSomething(t *testing.T) {
+	guide := relay.Guide{
+		TokenKeys: tokenkey.NewLatest(func() *tokenkey.Set { return new(tokenkey.Set) }),
+		Revision:  func() uint64 { return 5 }, Cluster: func() *relay.Cluster { return new(relay.Cluster) },
+	}
+	edition := relay.Describe(new(layout.Cluster)).Edition
+	for _, c := range []struct {
+		has  string
+		want bool
+	}{
+		{`{"revision":4}`, true},
+		{`{"revision":5}`, false}, // an edge of 0.7.0
+		{`{"revision":5,"edition":0}`, true},
+		{fmt.Sprintf(`{"revision":5,"edition":%d}`, edition), false},
+		{`{"revision":6,"edition":0}`, false},
+	} {
+		var routes relay.Routes
+		reply, err := guide.Answer(ctx, &api.Request{Body: []byte(c.has)}, "", nil)
+		if err := errors.Join(err, json.Unmarshal(reply.Body, &routes)); err != nil || (routes.Cluster != nil) != c.want {
+			t.Errorf("an edge with %s got %s, %v", c.has, reply.Body, err)
+		}
 	}
 }

@@ -20,6 +20,10 @@ import (
 // RoutesFormat is the Format of Routes.
 const RoutesFormat = "keyferry routes 1"
 
+// edition rises with each release that describes more of a cluster. An upgrade makes no revision, so an edge could not otherwise
+// learn what an earlier release's server left out. Those of 0.7.0 give none.
+const edition = 1
+
 // mostShed is the most that one request counts for, so that a broken edge cannot spoil a server's counter for good.
 const mostShed = 1 << 20
 
@@ -27,6 +31,8 @@ const mostShed = 1 << 20
 type routesRequest struct {
 	// Revision is that of the Cluster which the edge has, or zero.
 	Revision uint64 `json:"revision"`
+	// Edition is that Cluster's. An edge of 0.7.0 leaves it out, and has no use for a later one.
+	Edition uint `json:"edition"`
 	// Shed is what Options.Shed has gained since the edge's last request, to whichever server.
 	Shed uint64 `json:"shed,omitempty"`
 }
@@ -50,11 +56,23 @@ type Routes struct {
 // Cluster is what an edge needs of one revision of a deployment.
 type Cluster struct {
 	Revision    uint64       `json:"revision"`
+	Edition     uint         `json:"edition,omitempty"`
 	Logs        []Shares     `json:"logs"`
 	Registrar   string       `json:"registrar,omitempty"` // its own URL
 	Tokens      token.Policy `json:"tokens"`
 	Origins     []string     `json:"origins,omitempty"`
 	Authorities string       `json:"authorities"` // as PEM
+}
+
+// precedes reports whether a description of some revision and edition should replace this one.
+func (c *Cluster) precedes(revision uint64, edition uint) bool {
+	return c.Revision < revision || c.Revision == revision && revision > 0 && c.Edition < edition
+}
+
+// requestAfter returns the body of a request for routes, from an edge that has a description.
+func requestAfter(c *Cluster, shed uint64) []byte {
+	body, _ := json.Marshal(routesRequest{c.Revision, c.Edition, shed}) // numbers always encode
+	return body
 }
 
 // Shares says which of a log's servers hold which labels. They are its entrances.
@@ -83,7 +101,7 @@ type Server struct {
 
 // Describe returns the logs and the registrar of a layout. It leaves out the logs that have no servers.
 func Describe(c *layout.Cluster) *Cluster {
-	described := new(Cluster)
+	described := &Cluster{Edition: edition}
 	if c.Registrar != nil {
 		described.Registrar = c.Registrar.URL()
 	}
@@ -145,7 +163,7 @@ func (g *Guide) Answer(ctx context.Context, request *api.Request, signer tokenke
 	if g.TokenKeys.Drops(tokenkey.Use{Revision: g.Revision(), Key: signer}) {
 		return api.Reply{}, tokenkey.ErrDropped
 	}
-	var q routesRequest
+	q := routesRequest{Edition: edition}
 	if err := json.Unmarshal(request.Body, &q); err != nil {
 		return api.Reply{}, api.Errorf(api.Invalid, "malformed %s request", api.OpRoutes)
 	}
@@ -160,7 +178,7 @@ func (g *Guide) Answer(ctx context.Context, request *api.Request, signer tokenke
 		}
 	}
 	routes.TokenKeys = g.TokenKeys.Get() // after Head, so these are no older than the lease that made the server ready
-	if g.Revision() > q.Revision {
+	if has := (Cluster{Revision: q.Revision, Edition: q.Edition}); has.precedes(g.Revision(), edition) {
 		routes.Cluster = g.Cluster()
 	}
 	body, err := json.Marshal(routes)

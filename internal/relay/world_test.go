@@ -52,6 +52,7 @@ type world struct {
 	calls    []sent   // all but those for routes
 
 	refuseItems map[string]*api.Error     // by URL, the one result of every batch
+	earlier     map[string]bool           // by URL, the servers of 0.7.0
 	removed     map[string]*relay.Cluster // by URL, the last revision of a server that has left the layout
 	seeds       []string
 }
@@ -137,12 +138,15 @@ func (w *world) send(ctx context.Context, url string, q *api.Request, limit time
 		return &api.Reply{Body: api.AppendShortBatch(nil, nil, []api.BatchResult{{Err: refusal}}), Short: true}, nil
 	}
 	reply, err := w.serve(name, q)
-	if last := w.removed[url]; err == nil && (last != nil || w.behind[url] > 0) && q.Op == api.OpRoutes {
+	if last := w.removed[url]; err == nil && (last != nil || w.behind[url] > 0 || w.earlier[url]) && q.Op == api.OpRoutes {
 		var routes relay.Routes
 		if err := json.Unmarshal(reply.Body, &routes); err != nil {
 			return nil, err
 		}
 		routes.Cluster, routes.Size = cmp.Or(last, routes.Cluster), routes.Size-kt.Size(w.behind[url])
+		if w.earlier[url] {
+			routes.Cluster.Edition, routes.Cluster.Logs[0].Mirrors = 0, false
+		}
 		reply.Body, err = json.Marshal(routes)
 	}
 	if err == nil && slices.Contains(w.damaging, url) && (q.Op == api.OpOwnerClose || q.Op == api.OpDistinguished) {
