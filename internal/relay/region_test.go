@@ -8,6 +8,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 )
 
 // startApart returns an edge in the east, and the URLs of the lookup servers there and in the west, where a call takes as long as crossing.
@@ -123,5 +124,40 @@ func TestALookupDoesNotWaitForANearStandInsSlowLoan(t *testing.T) {
 				t.Errorf("once loans were quick again, %d of 1,000 lookups waited for the other region", slow)
 			}
 		})
+	}
+}
+
+func TestAFloodedLabelDoesNotWaitForItsStretchsSlowLoans(t *testing.T) {
+	knownbug.Expect(t, "lookups of the flooded label came too late")
+	w, near, _ := startApart(t, 5, 5, 70*time.Millisecond)
+	for _, url := range near {
+		if slices.Contains(w.holders("alice"), url) {
+			w.delays[url] = time.Hour
+		}
+	}
+	w.load(1000)
+	late := 0
+	flood := func() {
+		for i := range 1000 {
+			w.Operator.Host.Go(func() { w.search(fmt.Sprint(i), phone) }) // so that no server is silent
+			w.Operator.Host.Go(func() {
+				began := w.Elapsed()
+				if _, err := w.search("alice", phone); err != nil || w.Elapsed()-began > 750*time.Millisecond {
+					late++
+				}
+			})
+			w.Sleep(time.Millisecond)
+		}
+		w.Sleep(7 * time.Second)
+	}
+	if flood(); late > 0 {
+		t.Fatalf("%d were missed while loans were quick", late)
+	}
+	w.loans = map[string]time.Duration{}
+	for _, url := range near {
+		w.loans[url] = 1500 * time.Millisecond
+	}
+	if flood(); late > 0 {
+		t.Errorf("%d of 1,000 lookups of the flooded label came too late", late)
 	}
 }
