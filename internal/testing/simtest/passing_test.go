@@ -15,6 +15,7 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/operator"
+	"keyferry.example/keyferry/internal/serve/follow"
 	"keyferry.example/keyferry/internal/serve/query"
 	"keyferry.example/keyferry/internal/serve/read"
 	"keyferry.example/keyferry/internal/sim"
@@ -91,6 +92,9 @@ func TestAPanicInAReadFailsOnlyThatRead(t *testing.T) {
 	path := read.New(slog.New(slog.NewTextHandler(&logged, nil)), c.config("old"), follower, buggy{}, 0)
 	v, err := follower.Await(ctx, 0, 0)
 	c.must(err)
+	head := *v.Head
+	head.Marks.Fenced = epoch.EndRank // since only a label below the fence is read for that
+	v = &follow.View{Store: v.Store, Head: &head}
 	var q query.Query
 	c.must(q.Parse(&api.Request{Op: api.OpSearch, Body: kt.SearchRequest{Label: []byte("a secret")}.Encode()}, nil, new(epoch.PlacementKey)))
 
