@@ -391,6 +391,7 @@ These are runs, and what they showed about the design of their day. The more rec
 | [The baseline](baseline.md) | Against which commit and figures is speed compared? |
 | [Where the time goes](where-the-time-goes.md) | At full size, do the machines compute, send or wait, and which are last? |
 | [The figures of 0.7.0](figures-of-0.7.0.md) | What did the round gain, timed alternately? |
+| [Timing the gains of 0.8.0](timing-the-gains-of-0.8.0.md) | Does each gain repeat by itself, against 0.7.0? |
 | [New tokens and connections are no dearer](new-connections-are-no-dearer.md) | Were those regressions of 0.7.0 real? |
 | [A run on a thousand machines](a-run-on-a-thousand-machines.md) | What did the 500 that could be had show? |
 | [A hundred small machines](a-hundred-small-machines.md) | What does a lookup cost on one core behind a real network? |

@@ -90,6 +90,7 @@ a753aa65 and 37964418 ran side by side three times, with four programs on four c
 
 **A cached search was dearer in every pair,** by 2 to 28%. Switching within one process put the two touches at 0 to 4%, and the hash's sixteen lanes at between a gain of 1% and a loss of 4%.
 The profiles of the last row differ by 3% in all. We put the larger gaps down to the crowded cores, and did not show that.
+[On a quieter machine](timing-the-gains-of-0.8.0.md#a-search), these changes alone left a cached search as dear as it was in most rounds, and took 22% off a guarded one.
 
 ## What lost
 

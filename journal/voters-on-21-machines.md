@@ -72,6 +72,7 @@ P-256's addition is still wrong for equal points, which gives Z = 0 and sends th
 
 The first reverses [an earlier decision](a-move-that-stays-fast.md#what-sets-the-pace-otherwise). With cells of seven, an old voter applies 6,000 writes in an epoch, which by the real profiles is 300 ms of one core, and an update's p99 needs each head within 500.
 Its tasks give way after each partition, since lookups ask it about the fence. No check has gone, and nothing is voted on or shown before the same sync. Partitions were already applied side by side on voters of more cores.
+[Against 0.7.0](timing-the-gains-of-0.8.0.md#the-voters), two cores took a fifth off a cold epoch, and larger pieces saved no packets that a whole drill could show.
 
 It showed less elsewhere. `BenchmarkColdEpochs -partitions 8 -versions 781000` took 34.2 and 33.7 ms, in one pair, and we suppose that the shared disk was its limit.
 In two pairs of drills with one cell, 5,500 labels a second and a small, cached log, heads took only 0.1 s anyway:

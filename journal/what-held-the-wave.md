@@ -74,6 +74,7 @@ The new log's servers set the pace, since the sealed log's have almost no lookup
 
 Together they took the replay from 8,536, 7,381 and 7,723 batches a second to 9,171, 8,319 and 8,270, alternately on a shared machine. That is 7 to 13%, of which the profile explains about half.
 The replay's tokens are already verified and its pages are in the processor's cache, so a real sleeper gains less. **It is still about five times its floor.**
+[Three pairs of whole waves](timing-the-gains-of-0.8.0.md#the-wave) against 0.7.0 were too noisy to show the gain.
 
 | Not built | Calculated gain | Why not |
 | --- | --- | --- |
