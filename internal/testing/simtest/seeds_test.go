@@ -1,6 +1,7 @@
 package simtest
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"runtime"
@@ -99,14 +100,27 @@ func (c *cluster) moveUnderFaults() (trace uint64) {
 	})
 	load.stop()
 	c.awaitServing()
-	c.oracle.checkHeads()                    // a new phone that read a stale replica would rightly be told of a conflict
-	_, err := c.save(c.newPhone(), "user-0") // or a cluster that refused every write would pass
-	c.must(err)
+	c.oracle.checkHeads()  // a new phone that read a stale replica would rightly be told of a conflict
+	c.saveAfresh("user-0") // or a cluster that refused every write would pass
 	c.oracle.checkHeads()
 	c.Sleep(2 * time.Second)
 	c.checkClosing(phones)
 	c.oracle.checkLabels()
 	return w.Trace()
+}
+
+// saveAfresh has a new phone save a label that nobody else is writing. A replica whose top is late may answer up to two heads back,
+// so the phone may meet one conflict, if it was given such a head.
+func (c *cluster) saveAfresh(label string) {
+	at, latest := phoneLabel{c.newPhone(), label}, c.oracle.last["new"]
+	base, err := c.firstBase(at)
+	c.must(err)
+	c.bases[at] = base
+	_, err = c.save(at.phone, label)
+	if _, conflict := errors.AsType[*client.ConflictError](err); conflict && base.Head.Size < latest && base.Head.Size+2 >= latest {
+		_, err = c.save(at.phone, label)
+	}
+	c.must(err)
 }
 
 // migrate starts a move and seals the log, as an operator who keeps trying would.
