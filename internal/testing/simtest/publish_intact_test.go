@@ -21,7 +21,7 @@ func (r *rescue) intactSince(label string) time.Time {
 func TestAConflictSaysSinceWhenNothingWasLost(t *testing.T) {
 	r := startRescue(t, 1)
 	r.set("alice", "first")
-	if since := r.intactSince("bob"); since.Year() != 1970 {
+	if since := r.intactSince("bob"); !since.Equal(time.UnixMilli(1)) {
 		t.Errorf("with no recovery, the log is intact since %v", since)
 	}
 	expectBetween := func(label string, lost time.Time) {
