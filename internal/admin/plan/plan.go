@@ -80,7 +80,7 @@ func For(load Load) (*Plan, error) {
 		layouts = [][]Tier{
 			{voters, l.lookupServers(LookupServers, sharedLookup, logs)},
 			// The new log has the whole load after the seal.
-			{voters, l.lookupServers(OldLookups, oldLogLookup, logs[:1]), l.lookupServers(NewLookups, mirrorLookup, logs[1:])},
+			{voters, l.lookupServers(OldLookups, oldLogLookup, logs[:1]), l.lookupServers(NewLookups, newLogLookup, logs[1:])},
 		}
 	}
 	layouts = slices.DeleteFunc(append(layouts, []Tier{alone}), func(tiers []Tier) bool {

@@ -50,9 +50,9 @@ func TestPlansAreAboutTheLayoutsThatRan(t *testing.T) {
 	}{
 		{"quarter", 200e6, 4, true, LookupServers, func(s *site.Spec) int { return coresOf(s.Lookups) }, 1, 1.25},
 		{"quarter", 200e6, 4, true, Replicas, replicas, 1.1, 1.5}, // they were 80% busy, and heads came late
-		{"268", 200e6, 8, true, OldLookups, func(s *site.Spec) int { return coresOf(s.Old.Lookups) }, 0.9, 1.1},
-		{"268", 200e6, 8, true, NewLookups, func(s *site.Spec) int { return coresOf(s.New.Lookups) }, 1, 1.25},
-		{"268", 200e6, 8, true, Replicas, replicas, 0.75, 1},                               // they were half idle
+		{"200", 200e6, 8, true, OldLookups, func(s *site.Spec) int { return coresOf(s.Old.Lookups) }, 0.9, 1.1},
+		{"200", 200e6, 8, true, NewLookups, func(s *site.Spec) int { return coresOf(s.New.Lookups) }, 0.85, 1.1}, // their machines also ran the sequencers
+		{"200", 200e6, 8, true, Replicas, replicas, 1, 1.25},
 		{"shared", 200e6, 8, true, LookupServers, func(*site.Spec) int { return 1 }, 0, 0}, // shared servers ran out of memory
 		{"grown-eighth", 2e9, 2, false, Replicas, replicas, 1.5, 2.25},                     // they did not carry even half of the lookups beside the monitoring
 		{"grown-eighth", 2e9, 2, false, LookupServers, replicas, 0, 0},
