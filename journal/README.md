@@ -390,6 +390,7 @@ These are runs, and what they showed about the design of their day. The more rec
 | [One core](one-core.md) | Where does a lookup's time go? |
 | [The baseline](baseline.md) | Against which commit and figures is speed compared? |
 | [Where the time goes](where-the-time-goes.md) | At full size, do the machines compute, send or wait, and which are last? |
+| [The story on 200 cores](the-story-on-200-cores.md) | Which layout fits, was it clean, and why was its wave slow? |
 | [The figures of 0.7.0](figures-of-0.7.0.md) | What did the round gain, timed alternately? |
 | [Timing the gains of 0.8.0](timing-the-gains-of-0.8.0.md) | Does each gain repeat by itself, against 0.7.0? |
 | [New tokens and connections are no dearer](new-connections-are-no-dearer.md) | Were those regressions of 0.7.0 real? |

@@ -155,7 +155,7 @@ Is the whole story now clean on `268.toml`, and how long does the wave take? The
     deploy/fleet/run.sh --faults story deploy/fleet/268.toml $I data results wave --calm 60s --seed 90040631
 
 Every node and generator ran f8b6e1d5, unpatched, and 40a4e062 had built the past's files. Nobody touched it but to take two profiles in the wave. It ended by itself after 41 minutes and about 370 core-hours.
-**It was clean, once each generator's stalled seconds are left out.** [The manual](../docs/performance.md#the-full-size) has it beside each target.
+**It was clean, once each generator's stalled seconds are left out.**
 
 | | Lookups missed outside stalls and faults | Their p99, ms | With the stalls | Updates missed |
 | --- | ---: | ---: | ---: | ---: |
@@ -186,7 +186,7 @@ Is the story still clean with the code of 0.7.0, on the same `268.toml`, and doe
     deploy/fleet/run.sh --faults story deploy/fleet/268.toml $I data results wave --calm 60s --seed 100405127
 
 Every node and generator ran 874ae8a1, unpatched. Only tests and documents changed between that and the release. It ended by itself after 35 minutes and 323 core-hours.
-**It was clean, once each generator's stalled seconds are left out, and the wave closed in 86 s.** [The manual](../docs/performance.md#the-full-size) has it beside each target.
+**It was clean, once each generator's stalled seconds are left out, and the wave closed in 86 s.**
 
 | | Run 4 | Run 5 |
 | --- | ---: | ---: |
@@ -204,3 +204,26 @@ Every miss fell in a stalled second of its own generator. The old leader's kill 
 
 We had feared that the gate would narrow while the disks were cold. **The wave's start was faster instead:** it reached 29,000 sleepers a second after about 20 s, where run 4 closed 7,000 a second for 35 s and refused closings for memory.
 The gate may explain that, since it keeps closings from piling up. But these were other machines, on which everything cost about a tenth less, so we cannot say what the gate gains by itself.
+
+### Run 5 beside each target
+
+A bare exchange had a p99 of 40 ms, and generators stalled in 1.2% of their seconds.
+
+| Target | The whole run | Without stalls and faults |
+| --- | --- | --- |
+| No violation | None in 242 million lookups, or in the final check of 40 million labels | |
+| One lookup missed in a million | **479.** The generators never sent 111,060, and 4,919 others were missed. | None of 211 million |
+| One update missed in 10,000 | 0.7, none of which was sent | None of 3.2 million |
+| Lookup p99 of 50 ms, and 100 ms in every 10 s | **103** and **1,360** | **61** and 94 |
+| Lookup p99 of 50 ms in the wave, with none missed | **124**, with **50,296** missed | **58**, with none missed |
+| A p99 of 100 ms and no failed lookup while a server dies | 49 and none for the voters' machine, and 46 and none for the lookup server | |
+| Writes resume 1.5 s after a leader dies | 0.9 and 1.3 | |
+| 6 kB sent for a lookup late in a move | **6.6**, and 6.0 over the whole move | |
+| Update p99 of 2.5 s, and 6 s mid-move | 2.1 and 3.7 | 2.1 and 3.5 |
+| Head age p99 of 2 s | 1.4 | 1.4 |
+| Every `Monitor` finishes, with a p99 of 60 s | **Nine** of 1.5 million were never sent, and the p99 was 0.4 s. Those devices had missed 0.5 versions each, where a day's updates imply 6.5. | |
+| Sync of 500 with a p99 of 250 ms | **655** | **573** |
+| Every label moved in 20 minutes | 17.6, at the default pace | |
+| 65 busy cores in the move | **115**, with the tunnels | |
+| Every sleeper has the final head in 10 s, and has closed in 120 | **12.5** and 85.9 | |
+| 75 kB for a sleeper, and 300 at p99 | **93** and 231 | |

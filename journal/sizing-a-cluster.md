@@ -27,6 +27,8 @@ Bytes come from the code of `migrate start`, through `status.Footprint`, and a l
 Then the eighth ran at half of its lookups, and was as busy as before: 23 cores, of which 12,200 lookups and the updates explain 13.5. Even so its progress showed at most one call of `Monitor` finishing in a second, of 159, from 190 s to 330.
 So monitoring follows the accounts, and 9.5 cores for 5 million is only a floor. Much of that may be work that was wasted on refused calls, so a tier with time to spare could also need less. The command calls its figure a lower bound, which is the safe reading.
 
+The figures for lookups on servers of one log have since been [taken again](the-story-on-200-cores.md#the-plan).
+
 ## Against the runs
 
 | Layout | Ran | Outcome | The plan, in machines of the same cores where it can |

@@ -1,12 +1,12 @@
 # The round of bugs
 
-This round began at 0.7.0 (a753aa65), and has four parts. **Two are done.** A part that CI refuses counts too.
+This round began at 0.7.0 (a753aa65), and has four parts. **Three are done.** A part that CI refuses counts too.
 
 | Part | Plan | State |
 | --- | --- | --- |
 | 1 | Every loss and wrong answer, the crashes of plain use, the refill and the edges' tops, and the eased tests | Done |
 | 2 | A nearly full cluster, and then the faults at a quarter of the size. The other outages. | Done, but for what is listed below |
-| 3 | Fewer cores, ending with the full size | Not begun |
+| 3 | Fewer cores, ending with the full size | Done, but the wave missed its time |
 | 4 | The bugs of that faster system, and the last checks | Not begun |
 
 All testers and reviewers were models, and the classes are model-labelled. Class 1 loses or exposes data or answers wrongly, class 2 is a crash or an outage, and class 3 breaks another promise.
@@ -15,18 +15,18 @@ All testers and reviewers were models, and the classes are model-labelled. Class
 
 [The known issues](../docs/known-issues.md) list every open bug. Class 1 comes before the rest of this list.
 
-1. **The seven losses and wrong answers that the first part left are fixed, and smaller ones remain.** The outbox example can publish a queued reset again after a lossy recovery, which a test shows.
-   By reading, an erasure can lose a later value beside a replica of 0.7.0, and an earlier machine can still speak for its replacement in three narrow ways.
+1. **Two wrong answers are known, and both need a replaced server's earlier machine.** Each now has a test, and [one has a mend to try](bugs/an-earlier-machine-resigned-for-its-replacement.md). The outbox's queued reset and `erase` beside 0.7.0 are fixed.
 2. **A server's loss, its return and a zone's cut now [cost only their share](faults-at-a-quarter-of-the-size.md#the-second-run-the-faults-cost-their-share)** on 27 machines, so a smaller layout can be tried. A power cut takes just under three minutes.
    **A lost server beside a slow one cost 1.5%,** and [three of seven 16%](faults-at-a-quarter-of-the-size.md#the-third-run-an-excess-does-not-collapse), with no repeats. On one busy machine a slight excess [lost a quarter](the-drill-at-the-limit.md#a-whole-run).
-3. **The fixes together cost nothing that a small drill shows.** Three alternating runs of `drill wave --scale 0.001` closed in 1.08 to 1.48 s on 70967de7, and in 1.25 to 1.79 on a753aa65. The servers took 103 to 108 s, against 99 to 120.
-   An update's p99 was 1.72 to 2.02 s, against 1.69 to 1.80, perhaps for the move's new round trip. `drill failover` has not run, and the move on 27 machines took 35 minutes.
+3. **The story is [clean on 200 cores](the-story-on-200-cores.md), outside the generators' stalls, but its wave took 151.5 s.** The changes for speed saved about 7 cores, and made a busy server's lookups wait 3 ms longer.
+   The faults at a quarter of the size have not run on them, nor has `drill overload`. Two touches in the search gained nothing, and should go. [Some small costs](timing-the-gains-of-0.8.0.md) are not traced.
+   Two regressions from 0.7.0 are open in the edge, both where a stand-in waits for a loan.
 4. **The rest of the work at the limit:** a cold start of 300 nodes does not finish on four cores. Ten of the gauged drill's 57 strikes have run, and three did worse than in 0.7.0. Only new lookup cells are staggered.
    The request path has about 900 more lines than at a753aa65, where it was to have fewer.
 5. **Outages that were not begun:** witnesses and leases while the key service is down, a hybrid leader without large packets, a slow signer's lead, and the memory of a recovery from a theft. A lagging voter was tried, and its test conflicts with another.
-6. **Fresh seeds are short of their goals.** No simulation has had more than a few hundred on this part's code, and the search for dishonest logs about 6,000.
+6. **Fresh seeds are short of their goals.** No simulation has had more than a few hundred on the last two parts' code, and the search for dishonest logs about 6,000.
 
-The runs on separate machines have cost 194 core-hours so far.
+The runs on separate machines have cost 697 core-hours so far: 194 in the second part, and 137 and 366 in the third.
 
 **A planted bug that no seed catches holds CI up for an hour, in silence.** The forewarning hid `unrecorded-voters`, and we saw that only after 30 minutes. Run `make test-planted-sim` after any change to the fence.
 
@@ -64,6 +64,26 @@ The runs on separate machines have cost 194 core-hours so far.
 | 2, 3 | signers/02, 03, 05, 07 | **Open,** each with an expected failure |
 | | Two false alarms | **Open.** [No client can tell them from a lie](two-false-alarms-that-stay.md). |
 | | The flaky test | [Fixed](bugs/a-tests-flag-raced-with-the-clients-task.md) |
+
+## What testers found in the third part
+
+| Tester of | Minutes | Finds | Of class 1 | Still open |
+| --- | ---: | ---: | ---: | --- |
+| The fence's rounds, routing and spacing | 26 | 2 | 0 | None. P3 held in 19 moves. |
+| The fixes to `erase` and the outbox | 24 | 2 | 2 | None. That tester reran both fixes. |
+| The store, the VRF and batches | 23 | 0 | 0 | |
+| The fixes to routing | 16 | 2 | 0 | A stand-in's wait for a loan, with over half of the servers absent |
+
+Both finds of class 1 were in fixes of the same hour. A rehearsal found one more bug, [from the first part](bugs/a-held-folder-refused-a-linked-log-tree.md).
+
+| Test that changed | A second reader's verdict |
+| --- | --- |
+| `TestErasureSeeds` repeats a write; `story` pauses a server; the generators give each step away once | As strict or stricter. The last has no test of the handler that settles a step. |
+| A looser check of a repeat's refusal (1b01a61d) | Not shown to be needed, so undone |
+| `drill regions` has a lease of 6 s, not 3; `bench edge` opens its connections first | Easier. The first had always meant 6, and the second's earlier figures no longer compare. |
+| The pace's cases; a piece's size; the head that a lookup is held to (6319afb5) | As strict, but for a head that arrives during that lookup |
+| A prepared write's allocations (f8ee08d2) | A tighter bound, which an occasional allocation escapes |
+| The plan's limits, which now compare with `200.toml`; the held folder's test | Not read by another |
 
 ## What testers found in the second part
 

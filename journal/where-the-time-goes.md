@@ -83,3 +83,38 @@ This is [run 5](a-clean-run-at-full-size.md#run-5-clean-again), with the gate fo
 | The check of all labels | 263 s | 20 s | 234, 240 and 263 s | Not sampled | Not traced | That same generator |
 
 The move keeps 115 cores busy: 56 in the old log's lookup servers, 25 in the new one's, 28 in voters and 6 in sequencers. The gaps above stand, but for the wave's slow start, which is now shorter.
+
+## fe30ddbe on 200 cores
+
+This is [the whole story](the-story-on-200-cores.md#the-whole-story-clean-with-a-slow-wave), with fewer machines and [cheaper rounds, packets and leaves](timing-the-gains-of-0.8.0.md). The new lookup servers' machines also ran the sequencers and movers.
+The shares are over the whole move, and in the other phases up to the time when 90% had finished. The tunnel is inside the first two.
+
+| Phase | Took | Limit | Half, 90% and the last | Computing, sending, disk, stolen, idle | What they waited for | Why the last were last |
+| --- | --- | --- | --- | --- | --- | --- |
+| The move | 1,178 s | 125 s by the voters' 48 cores, and 1,030 by the default pace | One fence, so no tail | Voters 35, 24, 4, 6, 31% | The default pace until 73%. Then the fullest voters, as their caches fell short. | |
+| The proof of the final head | 9.5 s | 1.3 s, on 152 cores | 9.2, 9.4 and 9.5 s | Old lookup servers 35, 23, 5, 10, 27%. Generators 56, 19, 0, 6, 20%. | The generators, which were the busiest. Old servers read 5.5 GB/s of history meanwhile. | No tail |
+| The wave | 151.5 s | 7 s on the servers, and about 60 for the phones' own checks at 3.7 ms | 145, 148 and 151.5 s | Old lookup servers 38, 20, 11, 9, 22%. New ones 51, 18, 0, 7, 24%. Generators 49, 15, 0, 7, 29%. | History that three old servers read from slow disks | No tail |
+| A lookup | 12.8 ms typically, and 78 for the slowest 1% without stalls | 4.1 and 46 ms: the bare exchange | By generator, the typical wait was 12.4, 15.7 and 30 ms, and the p99 with stalls 73, 819 and 1,163. | In the move, old lookup servers 35, 17, 1, 8, 40%. New ones 26, 16, 1, 9, 47%. Generators 38, 12, 0, 7, 43%. | The network, and the 10 ms that busy servers ask for between packets. A third of the lookups asked both logs. | Slower generators |
+| An update | 1.07 s typically, and 2.7 for the slowest 1% | 0.5 and 1.7 s | | As for the move | The epoch's end, and the voters | One that met its label at the fence had a p99 of 5.2 s. |
+| The check of all labels | 327 s | 20 s | 310, 321 and 327 s | Old lookup servers 42, 23, 4, 8, 23%. Generators 22, 10, 0, 8, 61%. | The old lookup servers | No tail |
+
+| Busy cores | Has | Before the move | In the move | At its end | In the wave |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| Old lookup servers | 88 | 35 | 45 | 43 | 49 |
+| New lookup servers, sequencers and movers | 64 | 4 | 27 | 37 | 43 |
+| Voters | 48 | 7 | 28 | 33 | 10 |
+| All | 200 | 46 | 100 | 113 | 102 |
+
+### What stands between this and 128 cores
+
+We stop here. The move's end keeps 113 cores busy, and the hosts withhold about 16 more. So 128 needs a third less work, before any slack, and no single change that we found gives over 4 cores.
+
+| Gap | Measurement | What would close it |
+| --- | --- | --- |
+| Disks and memory set the old lookup servers' 88 cores. | Each ends with 2.5 GB free on its first volume, and a mirror of 15.6 GB. They are 40% idle. | Machines with more disk for each core, or fewer copies of history than two |
+| The wave already lacks cache there. | 45,000 major faults a second, on servers that hold 15.6 GB of mirror for a log that has few searches left | Giving up most of the mirror at the seal, or reading history before it. Neither is built. |
+| The wave lacks processors on the new log's servers. | 1.1 ms for a sleeper, while 38 of the voters' 48 cores do nothing | Voters that answer closings, or that share those machines |
+| Voters are full at the move's end. | 18,000 major faults a second, and 31% in the kernel | Evicting what is never read again, which [we could not try](voters-on-21-machines.md#what-stands-in-the-way) |
+| A search costs what it did. | An old server spends 35 to 42% of its time on proofs, and [no line but the touch has 4% of one](asking-the-kernel-less.md#what-is-left). | Not found |
+| Every mirror applies every leaf. | Applying and sweeping take a quarter of an old server. [Doing the hashing once lost.](what-a-mirrored-leaf-costs.md#doing-the-work-once) | Mirrors of part of the tree |
+| Fewer packets cost waits. | The typical lookup is now three times its limit. | Fewer edges, or larger servers |
