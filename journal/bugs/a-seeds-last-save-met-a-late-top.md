@@ -8,3 +8,5 @@ A fault of a test. **Found** by the whole CI, in seed 279 of `TestLateTopFaultSe
 So the conflict was right. The test waits until every replica has every head, to avoid just such a conflict, but that does not cover a late top. It takes a save in the load's last second.
 
 **Fix.** The phone may meet one conflict if its lookup was one or two heads back, and must then save. Any other failure fails as before. A pause before the save would have been simpler, but would give a slow recovery more time.
+
+**Second reading.** The first replacement forgave any conflict after such a lookup. The winner must now be a later version than the lookup showed, in the same log, and the oracle checks it like any answer.

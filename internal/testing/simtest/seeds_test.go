@@ -117,7 +117,11 @@ func (c *cluster) saveAfresh(label string) {
 	c.must(err)
 	c.bases[at] = base
 	_, err = c.save(at.phone, label)
-	if _, conflict := errors.AsType[*client.ConflictError](err); conflict && base.Head.Size < latest && base.Head.Size+2 >= latest {
+	if conflict, ok := errors.AsType[*client.ConflictError](err); ok && base.Size < latest && base.Size+2 >= latest {
+		if won := conflict.Winner; conflict.MaybeSaved || won.Log.Index != base.Log.Index || base.Found && won.Version <= base.Version {
+			c.fail("a save over %+v met a conflict that no late head explains: %+v", base, *conflict)
+		}
+		c.oracle.answered(conflict.Winner)
 		_, err = c.save(at.phone, label)
 	}
 	c.must(err)
