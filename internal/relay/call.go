@@ -198,7 +198,7 @@ func (c *call) choose(_ []int, tried []string) []rpc.Share {
 	}
 	// If no other is left, the servers that are passed over go before one that has just failed this call.
 	avoided := slices.Concat(passed, tried, c.refusers)
-	if c.refused.Load() && slices.ContainsFunc(tiers[0].Nodes, func(url string) bool { return !slices.Contains(avoided, url) }) {
+	if c.refused.Load() && slices.ContainsFunc(tiers[0].Nodes, func(url string) bool { return !slices.Contains(avoided, url) && !c.absences.has(url) }) {
 		tiers = tiers[:1] // a present holder gets a lookup's last try, though it may have failed a call that needed another server
 	}
 	share := c.peers().Choose(avoided, tiers...)
