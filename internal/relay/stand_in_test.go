@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 )
 
 // kill has some servers refuse every connection at once, and lets the edge learn of that.
@@ -39,5 +40,24 @@ func TestARefusedLookupIsRepeatedAtAStandInAndNotAtDeadHolders(t *testing.T) {
 		if answered := len(w.load(1000)); answered != 1000 || refusals == 0 {
 			t.Errorf("%d of 1,000 lookups were answered, and %s refused %d", answered, cut, refusals)
 		}
+	}
+}
+
+// Three of one region's five servers are dead, and one of the other two waits for its loans.
+func TestALookupDoesNotWaitForASlowLoanWhileMostServersAreDead(t *testing.T) {
+	knownbug.Expect(t, "lookups came too late beside a slow stand-in")
+	w, near, _ := startApart(t, 5, 0, 0)
+	w.LeastHedge = 50 * time.Millisecond // as in an edge
+	w.kill(near[:3])
+	missed := func() int {
+		timely, _ := slices.BinarySearch(w.load(1000), 750*time.Millisecond)
+		return 1000 - timely
+	}
+	if late := missed(); late > 0 {
+		t.Fatalf("%d were missed while loans were quick", late)
+	}
+	w.loans = map[string]time.Duration{near[3]: 1500 * time.Millisecond}
+	if late := missed(); late > 0 {
+		t.Errorf("%d of 1,000 lookups came too late beside a slow stand-in", late)
 	}
 }
