@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 	"unsafe"
@@ -37,9 +38,22 @@ func hungPage(t *testing.T) []byte {
 	return page
 }
 
+// waiters returns a group for the tasks that will wait for hung pages, and how many others are blocked for good. Call it before
+// hungPage. The test then ends only once those tasks have, so the next does not count them.
+func waiters(t *testing.T) (tasks *sync.WaitGroup, others int64) {
+	tasks, others = new(sync.WaitGroup), Blocked()
+	t.Cleanup(tasks.Wait)
+	for range 100 { // a survey may be in a system call for a moment
+		time.Sleep(time.Millisecond)
+		others = min(others, Blocked())
+	}
+	return tasks, others
+}
+
 // A failure shows as a hang, since nothing in the process can run any more.
 func TestAWaitForADiskHoldsNoProcessorAndStopsNoCollection(t *testing.T) {
-	known, unforeseen, before := hungPage(t), hungPage(t), Blocked()
+	waiting, before := waiters(t)
+	known, unforeseen := hungPage(t), hungPage(t)
 	survey(pagesOf(known))
 	if Cached(known) || !Cached(unforeseen) {
 		t.Fatal("the pages are not in the states that this test needs")
@@ -48,9 +62,9 @@ func TestAWaitForADiskHoldsNoProcessorAndStopsNoCollection(t *testing.T) {
 	guarded.setAll(unforeseen, true)
 	tasks := runtime.GOMAXPROCS(0)
 	for range tasks {
-		go Resident(known)
-		go Resident(unforeseen)
-		go AllResident([][]byte{unforeseen})
+		waiting.Go(func() { Resident(known) })
+		waiting.Go(func() { Resident(unforeseen) })
+		waiting.Go(func() { AllResident([][]byte{unforeseen}) })
 	}
 	for Blocked() < before+int64(3*tasks) || PageWaits() < int64(tasks) {
 		time.Sleep(time.Millisecond)
@@ -63,13 +77,13 @@ func TestEveryGuardedPageOfALongBatchIsAwaitedInASystemCall(t *testing.T) {
 	defer guarding.Store(guarding.Swap(true))
 	guarded.setAll(view, true)
 	defer guarded.setAll(view, false)
-	before := Blocked()
+	waiting, before := waiters(t)
 	places := []int{0, 1, pagesPerCall - 1, pagesPerCall, 2*pagesPerCall - 1}
 	for _, place := range places {
 		hung, pieces := hungPage(t), slices.Collect(slices.Chunk(view, pageSize))
 		guarded.setAll(hung, true)
 		pieces[place] = hung
-		go AllResident(pieces)
+		waiting.Go(func() { AllResident(pieces) })
 	}
 	for deadline := time.Now().Add(time.Minute); Blocked() < before+int64(len(places)); time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
