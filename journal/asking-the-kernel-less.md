@@ -72,7 +72,7 @@ For the last column it flushed the heap from the processor's caches before every
 
 **So the two touches cost about 1% here, and gain 3% only with cold caches.** With a sixteenth of the tree they cost 2% and gained nothing. We kept them on the real profiles' word.
 This machine has 260 MB of cache, and spends 0.4 µs a search in taking holds where the real ones spend 2.6. We expect about 5% there, and have not measured it.
-If a real profile has no less in `Tree.acquire`, `Blocks.From`, `host.Cached` and `identity.depth`, remove `touchShards` and `wantIndexes`. [The real profiles](the-story-on-200-cores.md#what-the-changes-gained-on-real-machines) have less there, but no less in all.
+If a real profile has no less in `Tree.acquire`, `Blocks.From`, `host.Cached` and `identity.depth`, remove `touchShards` and `wantIndexes`. [The real profiles](the-story-on-200-cores.md#what-the-changes-gained-on-real-machines) have less there, but no less in all, so both are gone.
 
 A lookup server also no longer reads the clock to choose its view (bf21ead5). That was 0.4% of a real one.
 

@@ -19,7 +19,7 @@ All testers and reviewers were models, and the classes are model-labelled. Class
 2. **A server's loss, its return and a zone's cut now [cost only their share](faults-at-a-quarter-of-the-size.md#the-second-run-the-faults-cost-their-share)** on 27 machines, so a smaller layout can be tried. A power cut takes just under three minutes.
    **A lost server beside a slow one cost 1.5%,** and [three of seven 16%](faults-at-a-quarter-of-the-size.md#the-third-run-an-excess-does-not-collapse), with no repeats. On one busy machine a slight excess [lost a quarter](the-drill-at-the-limit.md#a-whole-run).
 3. **The story is [clean on 200 cores](the-story-on-200-cores.md), outside the generators' stalls, but its wave took 151.5 s.** The changes for speed saved about 7 cores, and made a busy server's lookups wait 3 ms longer.
-   The faults at a quarter of the size have not run on them, nor has `drill overload`. Two touches in the search gained nothing, and should go. [Some small costs](timing-the-gains-of-0.8.0.md) are not traced.
+   The faults at a quarter of the size have not run on them, nor has `drill overload`. [Some small costs](timing-the-gains-of-0.8.0.md) are not traced.
    Two regressions from 0.7.0 are open in the edge, both where a stand-in waits for a loan.
 4. **The rest of the work at the limit:** a cold start of 300 nodes does not finish on four cores. Ten of the gauged drill's 57 strikes have run, and three did worse than in 0.7.0. Only new lookup cells are staggered.
    The request path has about 900 more lines than at a753aa65, where it was to have fewer.

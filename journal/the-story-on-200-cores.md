@@ -96,7 +96,13 @@ So the changes together gave about 7 cores, and fewer servers the other 8 since 
 They cost waits: the median rose from 9.3 to 12 ms, much as [the longer space between packets](the-server-sets-the-pace.md) had foretold.
 
 [The two new touches](asking-the-kernel-less.md#misses-one-after-another) gained nothing that these profiles show. Taking holds fell from 2.6% of a proof to 1.4%, but the loop that prepares for it took 3 to 5%.
-Reading the tree was 59 to 62% of a proof before, and 59 to 65% after. They are still there, so that the run's figures are those of today's code. Removing them is the next thing to time.
+Reading the tree was 59 to 62% of a proof before, and 59 to 65% after.
+So we removed them after the run, and fe30ddbe still has them. Side by side, on four cores each, `BenchmarkFullSize/old` with 256 shards then took these µs:
+
+| | With them | Without |
+| --- | --- | --- |
+| A phone's search | 43.6, 42.7, 40.9 | 42.8, 42.2, 40.4 |
+| An edge's | 34.5, 36.6, 35.3 | 33.2, 34.2, 32.6 |
 
 ### Why the move slowed
 

@@ -4,7 +4,6 @@ import (
 	"math/bits"
 	"os"
 	"sync/atomic"
-	"unsafe"
 )
 
 var (
@@ -75,12 +74,6 @@ func Cached(mapped []byte) bool {
 		first, end = absentPages(first, end)
 	}
 	return first == end
-}
-
-// Residence returns the first byte that Cached reads for part of a mapped file, so that Touch can overlap many such reads.
-func Residence(mapped []byte) *byte {
-	word, _ := absent.bit(addressOf(mapped) >> (pageShift % 64))
-	return (*byte)(unsafe.Pointer(word))
 }
 
 // evicting is set while the surveys find pages that the system has evicted. A fault alone does not show that, since the

@@ -24,9 +24,6 @@ func (b Blocks) From(r Ref) []byte {
 	return block[min(int(r%(1<<slotBits))*grain, len(block)):]
 }
 
-// Block returns what From reads first, for a string that exists.
-func (b Blocks) Block(r Ref) *[]byte { return &b[r>>slotBits] }
-
 // Arena stores strings. Its zero value is empty.
 type Arena struct {
 	Blocks

@@ -236,7 +236,6 @@ func (r *Reader) readBatch(some []descent, read func([]descent)) (err error) {
 		clear(r.spots)
 	}()
 	r.spots = r.spots[:0]
-	r.lines.touchShards(r.tree, some)
 	for i := range some {
 		d := &some[i]
 		if _, d.root, d.hold, err = r.tree.acquire(r.tree.config.Bits.OfKey(d.key)); err != nil {

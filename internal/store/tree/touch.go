@@ -1,7 +1,6 @@
 package tree
 
 import (
-	"slices"
 	"unsafe"
 
 	"keyferry.example/keyferry/internal/host"
@@ -35,9 +34,7 @@ func (l *lines) want(b []byte) {
 	}
 }
 
-func wantStart[T any](l *lines, value *T) { l.bytes = append(l.bytes, startOf(value)) }
-
-func startOf[T any](value *T) *byte { return (*byte)(unsafe.Pointer(value)) }
+func wantStart[T any](l *lines, value *T) { l.bytes = append(l.bytes, (*byte)(unsafe.Pointer(value))) }
 
 // wantStored adds the first bytes of a piece of a mapped file. All of it is fetched if it is not cached.
 func (l *lines) wantStored(piece []byte, first int) {
@@ -118,26 +115,6 @@ func (l *lines) touchPairs(s *shard, nodes []nodeValue) {
 	l.touch()
 }
 
-// touchShards touches what leads to some descents' shards. A server has hundreds of those, and does much else between
-// two searches in one. The loop is short and takes no lock, so its own reads overlap too. It needs no hold, since it reads no file.
-func (l *lines) touchShards(t *Tree, some []descent) {
-	for i := range some {
-		index := t.config.Bits.OfKey(some[i].key)
-		if !t.config.Range.Contains(index) {
-			continue
-		}
-		p := &t.partitions[index-t.config.Range.First]
-		if hold := p.hold.Load(); hold != nil { // or the partition is not open
-			s := p.root.Load().find(nodeOf(some[i].key, deepestPage)).shard
-			l.bytes = append(l.bytes, startOf(hold), startOf(&s.offsets), startOf(&s.fresh), startOf(&s.changed), startOf(&s.values))
-			if len(s.entries) > 0 {
-				wantStart(l, &s.entries[len(s.entries)-1])
-			}
-		}
-	}
-	l.touch()
-}
-
 // spot is a key's bucket, which is about to be used.
 type spot struct {
 	shard        *shard
@@ -160,11 +137,7 @@ type spot struct {
 // touchBuckets touches the spots' pages, buckets and siblings. Each round finds the addresses for the next.
 // The reader is nil for a writer.
 func (l *lines) touchBuckets(spots []spot, r *Reader) error {
-	rounds := []func(*lines, *spot){(*lines).wantPlaces, (*lines).wantIndexes, (*lines).wantHead}
-	if r == nil { // a writer stays in one shard, whose indexes are then at hand
-		rounds = slices.Delete(rounds, 1, 2)
-	}
-	for _, round := range rounds {
+	for _, round := range [...]func(*lines, *spot){(*lines).wantPlaces, (*lines).wantHead} {
 		for i := range spots {
 			l.locked(round, &spots[i])
 		}
@@ -211,24 +184,6 @@ func (l *lines) wantPlaces(at *spot) {
 	}
 	for level := range at.siblings {
 		l.wantOffset(s, (s.pages()+at.page)>>level^1)
-	}
-}
-
-// wantIndexes adds the tables that turn the places into addresses, and that say whether those are cached.
-func (l *lines) wantIndexes(at *spot) {
-	s := at.shard
-	l.bytes = append(l.bytes, host.Residence(s.unfetched(at.page, 1)))
-	if number := s.lastFresh(at.page); number != 0 {
-		wantStart(l, &s.fresh.chunks[(number-1)/freshChunk])
-	}
-	for level := range at.siblings {
-		ordinal := s.ordinal((s.pages()+at.page)>>level ^ 1)
-		if level%groupLevels == 0 {
-			l.bytes = append(l.bytes, host.Residence(s.unfetched(s.pages()+ordinal, 1)))
-		}
-		if s.changed != nil && s.changed[ordinal] != 0 {
-			wantStart(l, s.values.Block(s.changed[ordinal]-1))
-		}
 	}
 }
 
