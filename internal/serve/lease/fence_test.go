@@ -64,6 +64,8 @@ func askAtRandom(t *testing.T, servers, rate int) (waits []time.Duration, calls 
 			return nil
 		})
 		time.Sleep(time.Minute) // for the last rest to end
+		voters.mu.Lock()
+		defer voters.mu.Unlock()
 		calls = voters.calls / 10
 	})
 	slices.Sort(waits)
