@@ -74,6 +74,8 @@ The runs on separate machines have cost 697 core-hours so far: 194 in the second
 | The store, the VRF and batches | 23 | 0 | 0 | |
 | The fixes to routing | 16 | 2 | 0 | A stand-in's wait for a loan, with over half of the servers absent |
 
+Two new tests were flaky, and had passed a whole CI run. We met one by chance, and the other by running every new test 64 times on a busy machine, half of them under the race detector. Do that before each last run.
+
 Both finds of class 1 were in fixes of the same hour. A rehearsal found one more bug, [from the first part](bugs/a-held-folder-refused-a-linked-log-tree.md).
 
 | Test that changed | A second reader's verdict |
@@ -83,7 +85,8 @@ Both finds of class 1 were in fixes of the same hour. A rehearsal found one more
 | `drill regions` has a lease of 6 s, not 3; `bench edge` opens its connections first | Easier. The first had always meant 6, and the second's earlier figures no longer compare. |
 | The pace's cases; a piece's size; the head that a lookup is held to (6319afb5) | As strict, but for a head that arrives during that lookup |
 | A prepared write's allocations (f8ee08d2) | A tighter bound, which an occasional allocation escapes |
-| The plan's limits, which now compare with `200.toml`; the held folder's test | Not read by another |
+| [The seeds' last save](bugs/a-seeds-last-save-met-a-late-top.md); the panicking read | Both tests were wrong. The reader made the first stricter, and the second is as strict. |
+| The plan's limits, which now compare with `200.toml`; the two flaky tests | Not read by another |
 
 ## What testers found in the second part
 
